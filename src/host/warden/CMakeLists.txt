@@ -1,2 +1,2 @@
-keyspan_library(warden ks_bpf ks_os ks_model absl::statusor)
+keyspan_library(warden ks_bpf ks_fuse ks_os ks_model absl::statusor)
 keyspan_bpf(moves)

@@ -11,6 +11,7 @@
 #include <cstring>
 #include <fstream>
 
+#include "fuse/mount.h"
 #include "warden/cgroups.h"
 #include "warden/warden.h"
 
@@ -104,9 +105,9 @@ void check_shim() {
 }
 
 constexpr Requirement kRequirements[] = {
-    {"privileges", check_privileges}, {"kernel", check_kernel},   {"namespaces", check_namespaces},
-    {"pids", check_pid_limit},        {"seccomp", check_seccomp}, {"userfaultfd", check_userfaultfd},
-    {"cgroups", check_cgroups},       {"shim", check_shim},
+    {"privileges", check_privileges}, {"kernel", check_kernel},     {"namespaces", check_namespaces},
+    {"pids", check_pid_limit},        {"seccomp", check_seccomp},   {"userfaultfd", check_userfaultfd},
+    {"cgroups", check_cgroups},       {"fuse", fuse::check_kernel}, {"shim", check_shim},
 };
 
 }  // namespace

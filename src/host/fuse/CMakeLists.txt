@@ -1,0 +1,1 @@
+keyspan_library(fuse ks_os)

@@ -1,0 +1,195 @@
+#include "fuse/mount.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <future>
+
+#include "base/check.h"
+#include "os/start_thread.h"
+
+namespace keyspan::fuse {
+namespace {
+
+constexpr uint32_t kMinorVersion = 35;  // the first with FOPEN_NOFLUSH
+constexpr uint64_t kFirstFile = FUSE_ROOT_ID + 1;
+constexpr uint64_t kForEver = uint64_t{1} << 32;  // seconds for which the kernel may cache a name or a status
+constexpr uint64_t kFileSize = uint64_t{1} << 46;
+constexpr uint32_t kBlockSize = 4096;
+constexpr int kRequestsPerTurn = 256;
+
+template <class Body>
+Body parse(std::span<const std::byte> bytes) {
+  Body body;
+  KS_CHECK(bytes.size() >= sizeof(body));
+  std::memcpy(&body, bytes.data(), sizeof(body));
+  return body;
+}
+
+fuse_attr status_of(uint64_t node) {
+  const uint32_t mode = node == FUSE_ROOT_ID ? S_IFDIR | 0500 : S_IFREG | 0600;
+  return {.ino = node, .size = kFileSize, .mode = mode, .nlink = 1};
+}
+
+os::Fd mount_on(int device) {
+  constexpr char kFailure[] = "cannot mount a FUSE file system";
+  const os::Fd context(os::must(fsopen("fuse", FSOPEN_CLOEXEC), kFailure));
+  const std::string number = std::to_string(device);
+  const std::pair<const char*, const char*> options[] = {{"source", "keyspan"},
+                                                         {"fd", number.c_str()},
+                                                         {"rootmode", "40000"},
+                                                         {"user_id", "0"},
+                                                         {"group_id", "0"}};
+  for (const auto& [key, value] : options)
+    os::must(fsconfig(context.get(), FSCONFIG_SET_STRING, key, value, 0), kFailure);
+  os::must(fsconfig(context.get(), FSCONFIG_SET_FLAG, "allow_other", nullptr, 0), kFailure);
+  os::must(fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0), kFailure);
+  return os::Fd(os::must(
+      fsmount(context.get(), FSMOUNT_CLOEXEC, MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV | MOUNT_ATTR_NOATIME),
+      kFailure));
+}
+
+}  // namespace
+
+File::File(Mount& mount, std::string name, uint32_t open_flags)
+    : mount_(mount), name_(std::move(name)), open_flags_(open_flags) {
+  mount_.files_.push_back(this);
+}
+
+File::~File() { *std::ranges::find(mount_.files_, this) = nullptr; }
+
+void File::on_ioctl(Request request, const fuse_ioctl_in&) { mount_.fail(request.id, ENOTTY); }
+void File::on_read(Request request, uint64_t, uint32_t) { mount_.fail(request.id, EINVAL); }
+void File::on_write(Request request, std::span<const std::byte>) { mount_.fail(request.id, EINVAL); }
+void File::on_flush(Request request) { mount_.answer_flush(request.id); }
+
+Mount::Mount(os::EventLoop& loop)
+    : device_(os::must(::open("/dev/fuse", O_RDWR | O_NONBLOCK | O_CLOEXEC),
+                       "cannot open /dev/fuse (run `modprobe fuse`, or give the container that device)")) {
+  root_ = mount_on(device());
+  watch_ = loop.watch(device(), EPOLLIN, [this](uint32_t) { serve(); });
+  serve();  // the kernel's greeting
+}
+
+void Mount::serve() {
+  std::array<std::byte, FUSE_MIN_READ_BUFFER> buffer;
+  for (int i = 0; i < kRequestsPerTurn; ++i) {
+    const ssize_t size = read(device(), buffer.data(), buffer.size());
+    if (size < 0 && errno == EAGAIN) return;
+    const std::span request = std::span(buffer).first(os::must(size, "cannot read from /dev/fuse"));
+    take(parse<fuse_in_header>(request), request.subspan(sizeof(fuse_in_header)));
+  }
+}
+
+void Mount::serve_during(const std::function<void()>& work) {
+  const os::Fd ended(os::must(eventfd(0, EFD_CLOEXEC), "cannot make an eventfd"));
+  std::future<void> outcome = os::start_thread([&] {
+    return std::async(std::launch::async, [&] {
+      const absl::Cleanup tell = [&] { eventfd_write(ended.get(), 1); };
+      work();
+    });
+  });
+  std::array<pollfd, 2> events{{{ended.get(), POLLIN}, {device(), POLLIN}}};
+  while (events[0].revents == 0) {
+    poll(events.data(), events.size(), -1);
+    serve();
+  }
+  outcome.get();
+}
+
+os::Fd Mount::open(const std::string& name, int flags) {
+  os::Fd file;
+  serve_during([&] {
+    file = os::Fd(os::must(openat(root(), name.c_str(), flags | O_CLOEXEC), "cannot open a FUSE file"));
+  });
+  return file;
+}
+
+void Mount::take(const fuse_in_header& header, std::span<const std::byte> body) {
+  const RequestId request = header.unique;
+  switch (header.opcode) {
+    case FUSE_INIT:
+      return answer(request, fuse_init_out{.major = FUSE_KERNEL_VERSION,
+                                           .minor = kMinorVersion,
+                                           .max_background = UINT16_MAX,
+                                           .congestion_threshold = UINT16_MAX,
+                                           .max_write = kBlockSize});
+    case FUSE_LOOKUP:
+      return look_up(request, reinterpret_cast<const char*>(body.data()));
+    case FUSE_GETATTR:
+      return answer(request, fuse_attr_out{.attr_valid = kForEver, .attr = status_of(header.nodeid)});
+    case FUSE_STATFS:  // process accounting pauses on a disk that looks full
+      return answer(request,
+                    fuse_statfs_out{{.blocks = 100, .bfree = 100, .bavail = 100, .bsize = kBlockSize}});
+    case FUSE_INTERRUPT:
+      for (File* file : files_) {
+        if (file != nullptr) file->on_interrupt(parse<fuse_interrupt_in>(body).unique);
+      }
+      return;
+    case FUSE_RELEASE:
+      return send(request, 0);
+    case FUSE_FORGET:
+    case FUSE_BATCH_FORGET:
+      return;
+    default:
+      const uint64_t place = header.nodeid - kFirstFile;
+      if (place >= files_.size() || files_[place] == nullptr) return fail(request, ENOTCONN);
+      return take_for(*files_[place], header, body);
+  }
+}
+
+void Mount::take_for(File& file, const fuse_in_header& header, std::span<const std::byte> body) {
+  const Request request{header.unique, static_cast<pid_t>(header.pid)};
+  switch (header.opcode) {
+    case FUSE_OPEN:
+      return answer(request.id, fuse_open_out{.open_flags = file.open_flags_});
+    case FUSE_IOCTL:
+      return file.on_ioctl(request, parse<fuse_ioctl_in>(body));
+    case FUSE_READ: {
+      const auto read = parse<fuse_read_in>(body);
+      return file.on_read(request, read.offset, read.size);
+    }
+    case FUSE_WRITE:
+      return file.on_write(request, body.subspan(sizeof(fuse_write_in)));
+    case FUSE_FLUSH:
+      return file.on_flush(request);
+    default:
+      return fail(request.id, ENOSYS);
+  }
+}
+
+void Mount::look_up(RequestId request, std::string_view name) {
+  const auto found =
+      std::ranges::find_if(files_, [&](const File* file) { return file != nullptr && file->name_ == name; });
+  if (found == files_.end()) return fail(request, ENOENT);
+  const uint64_t node = kFirstFile + (found - files_.begin());
+  answer(request,
+         fuse_entry_out{
+             .nodeid = node, .entry_valid = kForEver, .attr_valid = kForEver, .attr = status_of(node)});
+}
+
+void Mount::answer_ioctl(RequestId request, int32_t result, std::span<const std::byte> data) {
+  answer(request, fuse_ioctl_out{.result = result}, data);
+}
+
+void Mount::answer_write(RequestId request, uint32_t size) { answer(request, fuse_write_out{.size = size}); }
+
+void Mount::send(RequestId request, int error, std::span<const std::byte> first,
+                 std::span<const std::byte> second) {
+  fuse_out_header header{static_cast<uint32_t>(sizeof(header) + first.size() + second.size()), -error,
+                         request};
+  const std::array<iovec, 3> parts{{{&header, sizeof(header)},
+                                    {const_cast<std::byte*>(first.data()), first.size()},
+                                    {const_cast<std::byte*>(second.data()), second.size()}}};
+  // ENOENT: root has aborted the connection, which the next read reports.
+  KS_CHECK(writev(device(), parts.data(), parts.size()) >= 0 || errno == ENOENT);
+}
+
+}  // namespace keyspan::fuse

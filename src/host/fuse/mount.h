@@ -1,0 +1,110 @@
+#pragma once
+
+// A FUSE file system whose only purpose is to hold threads. Once the server has read a request, the kernel
+// lets its thread neither end, stop nor run a handler until the answer.
+
+#include <linux/fuse.h>
+#include <sys/uio.h>
+
+#include <functional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "os/event_loop.h"
+
+namespace keyspan::fuse {
+
+using RequestId = uint64_t;  // never 0, and never reused by a mount
+
+struct Request {
+  RequestId id = 0;
+  pid_t thread = 0;  // as the agent's pid namespace numbers it
+};
+
+class Mount;
+
+// A file in the mount's root for as long as this lives. Each request needs one answer through the mount, at
+// once or later. By default a flush succeeds and the others fail.
+class File {
+ public:
+  // `open_flags` are FOPEN_*. With FOPEN_NOFLUSH, a close never waits for the server.
+  File(Mount& mount, std::string name, uint32_t open_flags);
+  File(const File&) = delete;
+  virtual ~File();
+
+  virtual void on_ioctl(Request request, const fuse_ioctl_in& ioctl);
+  virtual void on_read(Request request, uint64_t offset, uint32_t size);
+  virtual void on_write(Request request, std::span<const std::byte> data);  // valid during this call
+  virtual void on_flush(Request request);
+
+  // Something has woken the request's thread as a signal does. It comes at most once for a request, to every
+  // file, and may follow the answer.
+  virtual void on_interrupt(RequestId) {}
+
+ protected:
+  Mount& mount() const { return mount_; }
+
+ private:
+  friend class Mount;
+  Mount& mount_;
+  const std::string name_;
+  const uint32_t open_flags_;
+};
+
+// The mount and its server. It is attached to no folder, so a crash leaves nothing behind.
+//
+// The loop's thread must reach the files only through serve_during(), or it would wait for itself. So would
+// its close of a file without FOPEN_NOFLUSH, or the exit of the last process that shares its descriptors.
+class Mount {
+ public:
+  // Throws std::system_error.
+  explicit Mount(os::EventLoop& loop);
+  Mount(const Mount&) = delete;
+
+  // For openat, or a path through /proc/self/fd.
+  int root() const { return root_.get(); }
+
+  // Readable while a request waits. Its last close fails every request with ECONNABORTED, and later ones
+  // with ENOTCONN.
+  int device() const { return device_.get(); }
+
+  // Takes waiting requests, in order and up to a bound. The loop calls it. Not for a File's methods.
+  void serve();
+
+  // Runs `work` on another thread, and serves until it ends. Throws what it throws.
+  void serve_during(const std::function<void()>& work);
+
+  // Opens a file by that means.
+  os::Fd open(const std::string& name, int flags);
+
+  void answer_ioctl(RequestId request, int32_t result, std::span<const std::byte> data = {});
+  void answer_read(RequestId request, std::span<const std::byte> data) { send(request, 0, data); }
+  void answer_write(RequestId request, uint32_t size);
+  void answer_flush(RequestId request) { send(request, 0); }
+  void fail(RequestId request, int error) { send(request, error); }
+
+ private:
+  friend class File;
+
+  void take(const fuse_in_header& header, std::span<const std::byte> body);
+  void take_for(File& file, const fuse_in_header& header, std::span<const std::byte> body);
+  void look_up(RequestId request, std::string_view name);
+  void send(RequestId request, int error, std::span<const std::byte> first = {},
+            std::span<const std::byte> second = {});
+
+  template <class Body>
+  void answer(RequestId request, const Body& body, std::span<const std::byte> data = {}) {
+    send(request, 0, std::as_bytes(std::span(&body, 1)), data);
+  }
+
+  os::Fd root_;
+  os::Fd device_;
+  os::EventLoop::Watch watch_;
+  std::vector<File*> files_;  // by node id, from the first after the root's; null once destroyed
+};
+
+// Throws the cause and the remedy if this kernel cannot hold a call for as long as it sleeps.
+void check_kernel();
+
+}  // namespace keyspan::fuse
