@@ -1,5 +1,7 @@
 # A guess never costs another node's data
 
+The setting `risky_write_ahead` has been [deleted](removing-unsafe-settings.md).
+
 ## The problem
 A crash loses every page that the node may write. A sweep took write rights ahead of itself, into whatever came next. In a
 stencil that is the neighbour's slab: 68 pages were lost in 3 of 12 crashes. `tests/memory/test_lost_pages.py` loses 72 on 0.3.0.

@@ -1,5 +1,7 @@
 # Saving pages before a release
 
+The settings `save_before_release` and `save_alongside`, and `bench/failover-save-policy`, have been [deleted](removing-unsafe-settings.md). Every release saves.
+
 ## The problem
 One lost page can end a job of days. If pages are saved only when they go quiet, a crash can lose work that a process
 had finished, unlocked and reported. Saving a node's dirty pages before its releasing `semop` or `msgsnd` takes

@@ -74,7 +74,7 @@ void cleared_page_is_not_handed_back(Simulation& sim) {
 }
 
 void idle_writer_loses_nothing(Simulation& sim) {
-  Stage s(sim, {.pages = {.save_before_release = false}});
+  Stage s(sim);
   Process &writer = s.stranger(), &reader = s.stranger();
   const SegmentInfo segment = s.share({&writer, &reader});
   s.store(writer, segment, 1);

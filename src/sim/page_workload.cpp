@@ -234,7 +234,6 @@ class PageWorkload final : public Workload {
     const sysv::Result result = co_await process.call(std::move(request));
     if (result.value != 0) co_return unexpected(process, "pages: a releasing semop", result);
     const PagePolicy& policy = cluster_.map().settings.pages;
-    if (!policy.save_before_release) co_return;
     writer.at_risk.clear();
     writer.pages.clear();
     for (auto& [other, neighbour] : writers_) {

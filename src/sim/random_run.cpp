@@ -15,7 +15,6 @@ Blueprint draw_blueprint(Random& random) {
   Settings& settings = plan.settings;
   settings.copies = first == 1 ? 1 : first >= 4 && random.percent(25) ? 3 : 2;
   settings.lease = random.one_of({2s, 3s, 3s});
-  settings.pages.save_before_release = random.percent(60);
   settings.object_shards = random.one_of({1, 2, 4, 8});
   settings.page_shards = random.one_of({1, 2, 3, 8});
 
@@ -38,12 +37,10 @@ void run_at_random(Simulation& sim) {
   Random& random = sim.random();
   const Blueprint plan = draw_blueprint(random);
   const Settings& settings = plan.settings;
-  sim.note(
-      "{} machines ({} spare), {} voters, {} domains, {} copies, {}+{} shards, lease {} s, {} before "
-      "release, {}",
-      plan.machines, plan.spares, plan.voters, plan.domains, settings.copies, settings.object_shards,
-      settings.page_shards, seconds(settings.lease), settings.pages.save_before_release ? "saves" : "no save",
-      settings.pages.strict_saves ? "strict" : "not strict");
+  sim.note("{} machines ({} spare), {} voters, {} domains, {} copies, {}+{} shards, lease {} s, {}",
+           plan.machines, plan.spares, plan.voters, plan.domains, settings.copies, settings.object_shards,
+           settings.page_shards, seconds(settings.lease),
+           settings.pages.strict_saves ? "strict" : "not strict");
   sim.set_bad_luck(random.percent(75));
   Cluster cluster(sim, plan);
   cluster.boot(random.spread(1ms, 2s));

@@ -182,8 +182,6 @@ def scenario(make_cluster, tmp_path):
     def make(nodes=5, config="", holders=None, sleepers=2, page_load=PAGE_LOAD, begin=True, **overrides):
         # Generous bounds: how soon a page is saved or a sleeper woken is for bench/failover to say.
         check_options = ["--save-ms", SAVE_MS, "--wake-ms", 10000]
-        if "save_before_release = false" in config:
-            check_options.append("--no-save-before-release")
         if "strict_saves = false" in config:
             check_options.append("--no-strict-saves")
         cluster = make_cluster(nodes, config)

@@ -23,12 +23,6 @@ def test_a_holder_dies_while_200_processes_are_blocked(scenario, place):
     assert report["sleepers_through_a_gate"] == 4 * 20
 
 
-def test_a_crash_with_pages_saved_only_when_quiet(scenario):
-    run = scenario(config="[pages]\nsave_before_release = false\n")
-    run.crash(3)
-    run.verdict(killed=[3])
-
-
 def await_suspicion(run, node):
     wait_for("suspicion", lambda: members(run.status())[node]["state"] != "up", pause=0.005)
 

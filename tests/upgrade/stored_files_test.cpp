@@ -6,6 +6,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <fstream>
+#include <regex>
 #include <set>
 
 #include "agent/config.h"
@@ -121,10 +123,9 @@ TEST_F(LogOf030, GivesTheMapThatItsWriterShowed) {
                   "node3 baf0129217bb4160 127.1.0.103:7460 rack3 #2 pids 5000+4000 heads 1536 of 2560"));
 }
 
+// It was written with pages.save_before_release = false, which is gone.
 TEST_F(LogOf040, GivesItsSettingsAndTheMapThatItsWriterShowed) {
-  EXPECT_TRUE(state_.map.settings == (Settings{.lease = 2500ms,
-                                               .pages = {.save_before_release = false},
-                                               .limits = {.semmni = 777, .msgmax = 9000}}));
+  EXPECT_TRUE(state_.map.settings == (Settings{.lease = 2500ms, .limits = {.semmni = 777, .msgmax = 9000}}));
   EXPECT_EQ(state_.map.version, 14U);
   EXPECT_THAT(members(),
               ElementsAre("node0 b647790c8e58bd68 127.1.0.100:7460  #4 pids 13000+4000 heads 1024 of 2047",
@@ -143,10 +144,26 @@ TEST(StoredKey, GivesItsSecret) {
   EXPECT_EQ(hmac("0.4.0"), "ced87c91a394ea839151bf2e71a8ecd9a120eedb686c962be8ea965959b3229c");
 }
 
-// Reads a release's settings file, and checks the keys that both releases have, but for the page policy.
+// The changelog's upgrade step. Returns the new file.
+std::filesystem::path without_removed_settings(const std::filesystem::path& file) {
+  std::filesystem::path upgraded = file.parent_path() / "upgraded.toml";
+  const std::regex removed("^(save_before_release|save_alongside|risky_write_ahead) ");
+  std::ifstream in(file);
+  std::ofstream out(upgraded);
+  for (std::string line; std::getline(in, line);) {
+    if (!std::regex_search(line, removed)) out << line << '\n';
+  }
+  return upgraded;
+}
+
+// Upgrades and reads a release's settings file, and checks the keys that both releases have.
 agent::Config read_settings(const char* release) {
   agent::Config config;
-  agent::read_config_file(stored_files / release / "keyspan.toml", config);
+  const std::filesystem::path file = stored_files / release / "keyspan.toml";
+  EXPECT_THAT([&] { agent::read_config_file(file, config); },
+              testing::ThrowsMessage<agent::ConfigError>(testing::HasSubstr("must be deleted")));
+  config = {};
+  agent::read_config_file(without_removed_settings(file), config);
   EXPECT_THAT(config.council, ElementsAre("127.0.0.1:7000", "127.0.0.2:7000", "127.0.0.3:7000"));
   EXPECT_EQ(config.key_file, "/etc/site/key");
   EXPECT_EQ(config.data_dir, "/srv/site");
@@ -167,17 +184,14 @@ agent::Config read_settings(const char* release) {
 }
 
 TEST(StoredSettings, Of030KeepTheirMeaning) {
-  EXPECT_TRUE(read_settings("0.3.0").settings.pages == PagePolicy{.save_before_release = false});
+  EXPECT_TRUE(read_settings("0.3.0").settings.pages == PagePolicy());
 }
 
 TEST(StoredSettings, Of040KeepTheirMeaning) {
   const agent::Config config = read_settings("0.4.0");
   EXPECT_EQ(config.memory, 512 << 20);
   EXPECT_EQ(config.cache.lost_wait, 5ms);
-  EXPECT_TRUE(config.settings.pages == (PagePolicy{.strict_saves = true,
-                                                   .save_before_release = false,
-                                                   .save_alongside = true,
-                                                   .risky_write_ahead = true}));
+  EXPECT_TRUE(config.settings.pages == PagePolicy());
 }
 
 }  // namespace

@@ -47,6 +47,16 @@ Setter flag(bool& field) {
   };
 }
 
+// A flag whose other value lost announced data. A file may still state the safe one.
+Setter removed_flag(bool safe) {
+  return [safe](const toml::node& value) {
+    if (value.value_exact<bool>() == safe) return "";
+    return "deleted from every node's settings: it was removed after 0.5.0, because a crash could lose "
+           "announced "
+           "data. A job that restarts after any crash can set pages.strict_saves = false for speed";
+  };
+}
+
 template <class T, class Unit = int64_t>
 Setter number(T& field, int64_t least, int64_t most, Unit unit = 1) {
   return [=, &field](const toml::node& value) {
@@ -74,13 +84,13 @@ std::map<std::string, Setter> setters(Config& config) {
       {"copies", number(settings.copies, 2, 3)},
       {"lease_ms", number(settings.lease, 2000, 600'000, 1ms)},
       {"pids_per_node", number(settings.pids_per_node, 1000, 1'000'000)},
-      {"pages.save_before_release", flag(settings.pages.save_before_release)},
+      {"pages.save_before_release", removed_flag(true)},
       {"pages.cache_mb", number(config.cache.capacity, 16, int64_t{1} << 30, int64_t{1} << 20)},
       {"pages.hold_us", number(config.cache.hold, 0, 50'000, 1us)},
       {"pages.lost_wait_ms", number(config.cache.lost_wait, 0, 86'400'000, 1ms)},
-      {"pages.risky_write_ahead", flag(settings.pages.risky_write_ahead)},
+      {"pages.risky_write_ahead", removed_flag(false)},
       {"pages.strict_saves", flag(settings.pages.strict_saves)},
-      {"pages.save_alongside", flag(settings.pages.save_alongside)},
+      {"pages.save_alongside", removed_flag(false)},
       {"pages.pin", flag(config.cache.pin)},
       {"limits.semmsl", number(limits.semmsl, 0, 65536)},
       {"limits.semmns", number(limits.semmns, 0, INT_MAX)},

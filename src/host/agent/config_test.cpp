@@ -39,14 +39,14 @@ TEST(Config, ValuesArriveInTheirUnits) {
   const node::Options got = options(
       kCouncil,
       "listen = '127.0.0.9:99'\nname = 'n'\ndomain = 'rack7'\ncopies = 3\nlease_ms = 5_000\n"
-      "[pages]\ncache_mb = 8192\nsave_before_release = false\n[limits]\nmsgmax = 100\nshmmax = 8589934592\n");
+      "[pages]\ncache_mb = 8192\nstrict_saves = false\n[limits]\nmsgmax = 100\nshmmax = 8589934592\n");
   EXPECT_EQ(to_string(got.identity.address), "127.0.0.9:99");
   EXPECT_EQ(got.identity.name, "n");
   EXPECT_EQ(got.identity.domain, "rack7");
   EXPECT_EQ(got.cache.capacity, uint64_t{8} << 30);
   EXPECT_EQ(got.settings, (Settings{.copies = 3,
                                     .lease = 5s,
-                                    .pages = {.save_before_release = false},
+                                    .pages = {.strict_saves = false},
                                     .limits = {.msgmax = 100, .shmmax = uint64_t{8} << 30}}));
 }
 
@@ -85,7 +85,7 @@ TEST(Config, AMistakeIsNamedWithItsLine) {
       {"copies = 2.0", "copies must be"},
       {"lease_ms = '3s'", "lease_ms must be"},
       {"limits.msgmax = -1", "limits.msgmax must be"},
-      {"pages.save_before_release = 'no'", "pages.save_before_release must be true or false"},
+      {"pages.strict_saves = 'no'", "pages.strict_saves must be true or false"},
       {"council = 'a,b,c'", "council must be a list of strings"},
       {"council = ['a', 2]", "council must be"},
       {"domain = 7", "domain must be a string"},
@@ -93,6 +93,18 @@ TEST(Config, AMistakeIsNamedWithItsLine) {
       {"name = rack", ":1: "},
   };
   for (const auto& each : cases) EXPECT_THAT(refusal([&] { read(each.first); }), HasSubstr(each.second));
+}
+
+TEST(Config, ARemovedSettingMayOnlyStateItsSafeValue) {
+  EXPECT_EQ(
+      read("[pages]\nsave_before_release = true\nsave_alongside = false\nrisky_write_ahead = false").settings,
+      read("").settings);
+  for (const std::string line : {"save_before_release = false", "save_alongside = true",
+                                 "risky_write_ahead = true", "save_alongside = 0"}) {
+    const std::string name = line.substr(0, line.find(' '));
+    EXPECT_THAT(refusal([&] { read("[pages]\n" + line); }),
+                HasSubstr(":2: pages." + name + " must be deleted"));
+  }
 }
 
 TEST(Config, ValuesThatCannotWorkAreNamed) {

@@ -379,8 +379,6 @@ TEST_F(DeadWriter, LosesNothingThatItReleased) {
   send(0, 20, 1);
   receive(2, 30, 1);
   rejects("P4 SIGBUS");
-  history().assumed.save_before_release = false;
-  accepts();
 }
 
 TEST_F(DeadWriter, LosesAReleasedPageOnlyAfterItsCueAndWithoutStrictSaves) {

@@ -45,7 +45,6 @@ int run(int argc, char** argv) {
   add_milliseconds(app, "--save-ms", assumed.save_within, "A page left alone this long must not be lost");
   add_milliseconds(app, "--wake-ms", assumed.wake_within, "A sleeper must not miss its turn for this long");
   app.add_flag("!--no-strict-saves", assumed.strict_saves, "The cluster has that setting off");
-  app.add_flag("!--no-save-before-release", assumed.save_before_release, "The cluster has that setting off");
   add_milliseconds(app, "--window-ms", window, "Report the calls of this long after each fault");
   app.add_option("--json", json_file, "Also write the report to this file");
   app.add_flag("--dump", dump, "Print every recorded call instead");

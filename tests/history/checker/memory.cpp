@@ -49,8 +49,7 @@ bool has_rested(const History& history, const DeadNode& node, Nanos since) {
 bool certainly_saved(const History& history, const DeadNode& node, Nanos released, const Record& write) {
   if (!write.returned()) return false;
   if (write.error != 0) return true;
-  return (history.assumed.save_before_release && write.end <= released) ||
-         has_rested(history, node, write.end);
+  return write.end <= released || has_rested(history, node, write.end);
 }
 
 bool synchronizes(const Record& record) {

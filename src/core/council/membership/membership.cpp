@@ -20,12 +20,7 @@ std::string describe_difference(const Settings& ours, const Settings& theirs) {
   if (ours.copies != theirs.copies) names.push_back("copies");
   if (ours.lease != theirs.lease) names.push_back("lease");
   if (ours.pids_per_node != theirs.pids_per_node) names.push_back("pids_per_node");
-  for (const auto& [name, choice] : {std::pair("pages.strict_saves", &PagePolicy::strict_saves),
-                                     {"pages.save_before_release", &PagePolicy::save_before_release},
-                                     {"pages.save_alongside", &PagePolicy::save_alongside},
-                                     {"pages.risky_write_ahead", &PagePolicy::risky_write_ahead}}) {
-    if (ours.pages.*choice != theirs.pages.*choice) names.push_back(name);
-  }
+  if (ours.pages != theirs.pages) names.push_back("pages.strict_saves");
   if (ours.object_shards != theirs.object_shards) names.push_back("object_shards");
   if (ours.page_shards != theirs.page_shards) names.push_back("page_shards");
   if (ours.limits != theirs.limits) names.push_back("limits");

@@ -192,8 +192,8 @@ Saving Cache::begin_call(const SyncCall& call, std::function<void()> saved) {
 
   const bool strict = parts.settings.pages.strict_saves;
   Saving saving = Saving::None;
-  if (call.releases) parts.fetcher.release(call.thread);
-  if (call.releases && parts.settings.pages.save_before_release) {
+  if (call.releases) {
+    parts.fetcher.release(call.thread);
     // Taking a lock that a death would give back tells nobody that any work is done.
     if (outlook.locks && call.undone && !strict) {
       parts.releaser.start_saving(call.process, outlook.forecast.expected);
@@ -211,10 +211,7 @@ Saving Cache::begin_call(const SyncCall& call, std::function<void()> saved) {
   return saving;
 }
 
-void Cache::release(std::function<void()> saved) {
-  if (parts_->settings.pages.save_before_release) return parts_->releaser.release(std::move(saved));
-  parts_->outbox.when_saved({}, std::move(saved));
-}
+void Cache::release(std::function<void()> saved) { parts_->releaser.release(std::move(saved)); }
 
 void Cache::wake(uint32_t thread) {
   if (parts_->fetcher.knows(thread)) parts_->prefetcher.wake(thread);

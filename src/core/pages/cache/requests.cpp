@@ -70,7 +70,7 @@ void Requests::send(const Lock& lock) {
       request.burst |= fault.in_burst && request.needed.has(place_of(fault.page));
     }
     if (request.access == Access::Write) {
-      request.proven |= policy_.risky_write_ahead ? PageSet::all() : holding.faulted_to_write();
+      request.proven |= holding.faulted_to_write();
       request.lock = lock;
     }
     outbox_.send(holding.shard, request);

@@ -20,10 +20,6 @@ struct PageTraffic : testing::Test {
   SegmentId segment = cluster.add_segment(kPages);
 };
 
-struct RiskyPageTraffic : PageTraffic {
-  RiskyPageTraffic() : PageTraffic({.strict_saves = false, .risky_write_ahead = true}) {}
-};
-
 struct TrafficOfEitherPolicy : PageTraffic, testing::WithParamInterface<bool> {
   TrafficOfEitherPolicy() : PageTraffic({.strict_saves = GetParam()}) {}
 };
@@ -82,13 +78,6 @@ TEST_F(TrafficWithoutStrictSaves, WritingOverAnotherNodesDataWaitsOnceForEachPag
   const uint64_t misses = stats(1).misses;
   fill(1, 2);
   EXPECT_LT(stats(1).misses - misses, 60);
-}
-
-TEST_F(RiskyPageTraffic, ReadingEachPageBeforeWritingItRunsAhead) {
-  fill(0, 1);
-  for (PageIndex page = 0; page < kPages; ++page)
-    cluster.store(1, segment, page, *cluster.load(1, segment, page) + 1);
-  EXPECT_LT(stats(1).misses, 60);
 }
 
 TEST_P(TrafficOfEitherPolicy, InterleavedScansEachRunAhead) {
@@ -203,7 +192,9 @@ TEST_P(TrafficOfEitherPolicy, ANeighboursUnusedGuessesComeBackTogether) {
 }
 
 // Adds to a run of pages and releases, as under a lock.
-struct TileTraffic : RiskyPageTraffic {
+struct TileTraffic : PageTraffic {
+  TileTraffic() : PageTraffic(kNoStrictSaves) {}
+
   void add(size_t node, PageIndex first, uint64_t length, uint32_t thread = 1) {
     sweep(node, first, length, thread);
     cluster.save(node, thread);
@@ -232,12 +223,6 @@ TEST_F(TileTraffic, AHabitNeedsTwoWaitsAndTouchesLittleElse) {
   EXPECT_LE(stats(0).pages_saved - before.pages_saved, 24 * kTurns);
   EXPECT_LE(stats(0).pages_fetched - before.pages_fetched, 26 * kTurns);
   EXPECT_LT(stats(0).pages_recalled - before.pages_recalled, 24 * kTurns / 4);
-}
-
-TEST_F(TileTraffic, RunsOfManyLengthsNeedFewWaits) {
-  constexpr uint64_t kTurns = 300;
-  for (uint64_t turn = 0; turn < 2 * kTurns; ++turn) add(turn % 2, cluster.below(500), 8 + cluster.below(57));
-  EXPECT_LT(stats(0).misses, 10 * kTurns);
 }
 
 TEST_F(TileTraffic, TilesThatNobodyElseWritesStopBeingFetched) {

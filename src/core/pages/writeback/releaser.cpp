@@ -99,7 +99,7 @@ Saving Releaser::release(const SyncCall& call, const Lock& lock, std::function<v
   awaits_all ? outbox_.when_all_saved(std::move(done)) : outbox_.when_saved(awaited, std::move(done));
   // A crash would give this lock back too, so nobody can tell that the call overtook the process's pages.
   const bool unlocks = !policy_.strict_saves && lock != Lock() && call.undone;
-  return unlocks || policy_.save_alongside ? Saving::Alongside : Saving::First;
+  return unlocks ? Saving::Alongside : Saving::First;
 }
 
 void Releaser::start_saving(uint32_t id, const Footprint& needed) {
