@@ -69,6 +69,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [Calls and functions that the tracer cannot find](decisions/hidden-calls.md)
 - [Programs that bring their own libc](decisions/old-libcs.md)
 - [One key for one file](decisions/ftok.md)
+- [One key for one path](decisions/one-key-for-one-path.md)
 - [One device number for one file system](decisions/device-numbers.md)
 - [Why each difference from Linux remains](decisions/why-each-difference.md)
 

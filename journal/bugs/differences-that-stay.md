@@ -7,6 +7,8 @@ The tracer could give each outside parent an id, as it does process groups. But 
 on each machine of a cluster. A key from `getppid` joins them today, and such ids would silently part them. Nothing on a node says which launchers stand for one parent. Key spaces already keep jobs apart.
 
 ## local-files-give-other-keys
+This one was [fixed later](../decisions/one-key-for-one-path.md), and the argument below was wrong.
+
 `ftok` could go by a local file's path alone. Then per-machine services that each make a key from their own `/tmp` file would share objects, though 0.4.0 promises that they do not. A program's own
 formula on `st_ino` would still differ, and no longer agree with `ftok`. Two machines' files are two files, and no rule serves both uses.
 

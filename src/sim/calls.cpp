@@ -124,6 +124,7 @@ std::string describe(const sysv::Request& request) {
           [](const sysv::FindSharers& call) { return fmt::format("sharers({})", call.id); },
           [](const sysv::CountResident& call) { return fmt::format("resident({})", call.id); },
           [](const sysv::FileSystem&) { return std::string("device()"); },
+          [](const sysv::Memo& memo) { return fmt::format("memo({})", memo.name); },
           [](const sysv::Sighting& file) { return fmt::format("ftok({})", file.inode); },
       },
       request);

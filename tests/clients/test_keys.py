@@ -99,6 +99,80 @@ def test_each_machines_own_mount_at_one_path_is_one_file_system(machines, progra
     assert machines.get(3, DYNAMIC, "/mnt/a/key", "plain") == machines.get(4, program, "/mnt/a/key", "plain")
 
 
+def own_files(cluster, key, *names):
+    """A folder in each node's own /dev/shm with these files, whose inode numbers differ between any two nodes."""
+    folder, inodes = f"/dev/shm/{key}", set()
+    for node in range(3):
+        script = f"rm -rf {folder}; mkdir {folder}; cd {folder}; touch {shlex.join(names)}; stat -c %i ."
+        while (inode := cluster.run(node, ["sh", "-ec", script]).stdout) in inodes:
+            pass
+        inodes.add(inode)
+    return folder
+
+
+def set_of(cluster, node, program, path, **options):
+    done = cluster.run(node, [program, "get", path, "ftok"], **options)
+    assert int(done.stdout) >= 0 and done.stderr == ""
+    return int(done.stdout)
+
+
+def test_one_path_of_local_files_gives_one_key(cluster, key):
+    folder = own_files(cluster, key, "a", "b")
+    racers = [
+        (name, cluster.start(node, [program, "get", f"{folder}/{name}", "ftok"], stdout=subprocess.PIPE))
+        for name in ("a", "b", ".") for program in (DYNAMIC, STATIC) for node in range(3)
+    ]
+    answers = {(name, int(racer.communicate()[0])) for name, racer in racers}
+    assert len(answers) == len({made for _, made in answers if made >= 0}) == 3
+
+
+@both_ways
+def test_every_name_of_a_local_file_gives_its_paths_key(cluster, key, program):
+    folder = own_files(cluster, key, "a")
+    made = set_of(cluster, 0, DYNAMIC, f"{folder}/a")
+    cluster.run(1, ["sh", "-ec", f"cd {folder}; ln a hard; ln -s a soft"])
+    assert {set_of(cluster, 1, program, f"{folder}/{name}") for name in ("soft", "hard", "a")} == {made}
+    cluster.run(1, ["mv", f"{folder}/hard", f"{folder}/moved"])
+    cluster.run(0, ["sh", "-ec", f"cd {folder}; rm a; touch a"])
+    assert set_of(cluster, 1, program, f"{folder}/moved") == set_of(cluster, 0, program, f"{folder}/a") == made
+
+
+def test_a_path_that_one_machine_uses_has_its_files_key(cluster, key):
+    folder = own_files(cluster, key, "a")
+    set_of(cluster, 0, DYNAMIC, f"{folder}/a", env=os.environ | {"KEYSPAN_SPACE": f"other-{key}"})
+    first = set_of(cluster, 1, DYNAMIC, f"{folder}/a")
+    assert int(cluster.run(1, [DYNAMIC, "get", f"{folder}/a", "plain"]).stdout) == first
+    cluster.run(1, ["sh", "-ec", f"cd {folder}; mv a old; touch a"])
+    assert set_of(cluster, 1, DYNAMIC, f"{folder}/a") != first == set_of(cluster, 1, DYNAMIC, f"{folder}/old")
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="known issue: renamed-file-shares-key")
+def test_a_renamed_file_and_its_successor_have_two_keys_on_a_path_that_two_machines_use(cluster, key):
+    folder = own_files(cluster, key, "a")
+    for node in (0, 1):
+        set_of(cluster, node, DYNAMIC, f"{folder}/a")
+    cluster.run(1, ["sh", "-ec", f"cd {folder}; mv a old; touch a"])
+    assert set_of(cluster, 1, DYNAMIC, f"{folder}/a") != set_of(cluster, 1, DYNAMIC, f"{folder}/old")
+
+
+def test_containers_that_bind_different_folders_at_one_path_stay_apart(cluster, key):
+    folder = own_files(cluster, key, "one", "two", "point")
+
+    def through(node, source):
+        script = f"mount --bind {folder}/{source} {folder}/point; {DYNAMIC} get {folder}/point ftok"
+        return int(cluster.run(node, ["unshare", "--mount", "sh", "-ec", script]).stdout)
+
+    assert through(0, "one") == through(1, "one") != through(2, "two")
+    assert through(0, "point") == set_of(cluster, 1, DYNAMIC, f"{folder}/point")
+
+
+@both_ways
+def test_an_own_formula_that_splits_a_path_earns_a_warning(cluster, key, program):
+    path = own_files(cluster, key, "a") + "/a"
+    first, second = (cluster.run(node, [program, "get", path, "plain"]).stderr for node in (0, 1))
+    assert first == "" and "made from stat" in second
+
+
 def test_a_disk_keeps_its_number(machines):
     real = os.stat("/usr").st_dev
     if os.major(real) == 0:

@@ -29,13 +29,6 @@ def test_programs_of_different_parents_get_different_getppid(cluster):
     assert direct != subprocess.check_output(["sh", "-c", '"$@"; true', "sh", *command])
 
 
-@known("local-files-give-other-keys")
-def test_ftok_of_one_path_on_two_machines_own_disks_gives_one_key(cluster):
-    ftok = "import ctypes; open('/dev/shm/key', 'w'); print(ctypes.CDLL(None).ftok(b'/dev/shm/key', 1))"
-    cluster.run(0, ["touch", "/dev/shm/takes-an-inode"])
-    assert len({cluster.run(node, ["/usr/bin/python3", "-c", ftok]).stdout for node in (0, 1)}) == 1
-
-
 @known("first-inline-call-eintr")
 def test_a_first_inline_call_that_cannot_sleep_gives_no_eintr(cluster):
     for _ in range(20):

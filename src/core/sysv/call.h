@@ -12,6 +12,7 @@
 #include "base/bytes.h"
 #include "base/fields.h"
 #include "model/ids.h"
+#include "sysv/files/memo.h"
 #include "sysv/files/sighting.h"
 #include "sysv/keyspaces/space.h"
 
@@ -172,7 +173,7 @@ struct FileSystem {
 
 // A Sighting is ftok; see FileKeys::resolve.
 using Request = std::variant<Get, Operate, Send, Receive, Control, Attach, CountMappings, FindSharers,
-                             CountResident, FileSystem, Sighting, SpaceCall>;
+                             CountResident, FileSystem, Sighting, Memo, SpaceCall>;
 
 struct Result {
   int64_t value = 0;  // the call's return value, or -errno

@@ -95,6 +95,7 @@ Target target_of(const Request& request) {
           [](const FileSystem&) { return Target{Kind::Segment, kDeviceNumbersShard}; },
           [](const SpaceCall&) { return Target{Kind::Segment, kSpacesShard}; },
           [](const Sighting& file) { return Target{Kind::Segment, static_cast<uint16_t>(file.inode)}; },
+          [](const Memo& memo) { return Target{Kind::Segment, static_cast<int32_t>(memo.name >> 48)}; },
           [](const auto& mapping) { return Target{Kind::Segment, mapping.id}; },
       },
       request);

@@ -28,12 +28,14 @@ struct Name {
 struct Place {
   uint32_t number = 0;  // its st_dev on every node
   sysv::Sighting::Reach reach = sysv::Sighting::Reach::Local;
-  bool doubtful = false;        // another node may have it under another number
-  bool has_folder = false;      // its source is SERVER:/FOLDER
-  bool provisional = false;     // the cluster's numbers are lost for now, so ask again
-  uint32_t point_length = 0;    // of the mount point's path
-  uint32_t machine = 0;         // differs for each boot
-  uint64_t path_on_server = 0;  // a PathHash of what is at the mount point
+  bool doubtful = false;      // another node may have it under another number
+  bool has_folder = false;    // its source is SERVER:/FOLDER
+  bool provisional = false;   // the cluster's numbers are lost for now, so ask again
+  bool exported = false;      // it is local, and this machine serves a part of it by NFS
+  uint32_t point_length = 0;  // of the mount point's path
+  uint32_t machine = 0;       // differs for each boot
+  // A PathHash of what is at the mount point. 0 for a local one that the whole machine has there.
+  uint64_t path_on_server = 0;
 };
 
 class Table {

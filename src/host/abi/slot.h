@@ -49,7 +49,7 @@ enum class Op : uint32_t {
   Semop,
   Msgsnd,
   Msgrcv,
-  Ftok,      // the data is a sysv::Sighting
+  Ftok,      // the data is a sysv::Sighting or a sysv::Memo
   Resident,  // id: a segment, whose pages in memory are counted
 
   Kill,      // id: a pid of another node, or minus a process group; number: the signal

@@ -203,6 +203,20 @@ const Mount* main_mount(const std::vector<Mount>& table, uint32_t device) {
   return found;
 }
 
+std::string point_for_programs(const Mount& own) {
+  return own.source == warden::kOwnShm ? "/dev/shm" : own.point;
+}
+
+// Whether the machine has the same folder at that path, as it has not where a container binds its own /tmp.
+bool is_machines_view(const std::vector<Mount>& own, const Mount& mount, uint32_t device) {
+  return std::ranges::any_of(own, [&](const Mount& whole) {
+    const std::string point = point_for_programs(whole);
+    return (whole.device == device || whole.device == mount.device) && is_within(mount.point, point) &&
+           PathHash().add(whole.root).add(mount.point.substr(point.size())).whole() ==
+               PathHash().add(mount.root).whole();
+  });
+}
+
 template <class Field>
 const Mount* find(const std::vector<Mount>& table, Field Mount::* field, Field value) {
   const auto found = std::ranges::find(table, value, field);
@@ -260,7 +274,8 @@ Description describe(const Surroundings& machine, uint32_t device, uint64_t moun
   place.reach = reach_of(*mount);
   place.has_folder = folder && !is_local(*mount);
   place.point_length = mount->point.size();
-  place.path_on_server = PathHash().add(folder.value_or(mount->root)).whole();
+  if (!is_local(*mount) || !is_machines_view(machine.own, *mount, device))
+    place.path_on_server = PathHash().add(folder.value_or(mount->root)).whole();
 
   if (listed == nullptr) {  // a layer of an overlay, or a subvolume that is not mounted
     place.doubtful = std::ranges::any_of(machine.own, [&](const Mount& other) {
@@ -280,11 +295,11 @@ Description describe(const Surroundings& machine, uint32_t device, uint64_t moun
   } else if (listed->type == "proc") {  // each `keyspan run` mounts it afresh
     result.question = {.names = {name_of("local", listed->point)}};
   } else if (sysv::FileSystem exported = name_exported(machine, device); !exported.names.empty()) {
-    place.doubtful = true;  // a client may mount it elsewhere, or a folder within it
+    place.exported = place.doubtful = true;  // a client may mount it elsewhere, or a folder within it
     result.question = std::move(exported);
   } else if (const Mount* main = main_mount(machine.own, device)) {
-    const std::string point = main->source == warden::kOwnShm ? "/dev/shm" : main->point;
-    result.question = {.names = {name_of("local", point)}, .wish = major(device) != 0 ? device : 0};
+    result.question = {.names = {name_of("local", point_for_programs(*main))},
+                       .wish = major(device) != 0 ? device : 0};
   } else {
     place.reach = Reach::Private;
   }

@@ -36,6 +36,15 @@ std::optional<sysv::Request> operate(const Frame& frame, std::span<const std::by
   return request;
 }
 
+template <class Plain>
+std::optional<sysv::Request> plain(std::span<const std::byte> input) {
+  Plain request;
+  static_assert(sizeof(request) <= kLargestStatus);
+  if (input.size() != sizeof(request)) return std::nullopt;
+  std::memcpy(static_cast<void*>(&request), input.data(), sizeof(request));
+  return request;
+}
+
 }  // namespace
 
 CallLimits call_limits(const Limits& limits) {
@@ -71,13 +80,8 @@ std::optional<sysv::Request> to_request(const Frame& frame, std::span<const std:
       return sysv::Receive{frame.id, frame.value, static_cast<int64_t>(frame.size), frame.flags};
     case Op::Resident:
       return sysv::CountResident{frame.id};
-    case Op::Ftok: {
-      sysv::Sighting file;
-      static_assert(sizeof(file) <= kLargestStatus);
-      if (input.size() != sizeof(file)) return std::nullopt;
-      std::memcpy(static_cast<void*>(&file), input.data(), sizeof(file));
-      return file;
-    }
+    case Op::Ftok:
+      return input.size() == sizeof(sysv::Memo) ? plain<sysv::Memo>(input) : plain<sysv::Sighting>(input);
     default:
       return std::nullopt;
   }

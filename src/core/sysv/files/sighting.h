@@ -23,7 +23,8 @@ struct Sighting {
   uint64_t inode = 0;
   uint32_t number = 0;  // its st_dev in the cluster
   Reach reach = Reach::Local;
-  uint64_t doubtful = 0;  // nonzero if it may have another number elsewhere
+  uint32_t doubtful = 0;  // nonzero if it may have another number elsewhere
+  uint32_t exported = 0;  // nonzero if this machine serves a part of its file system by NFS
   uint64_t device = 0;    // the kernel's st_dev, and which kernel that is
   uint64_t born = 0;      // in nanoseconds
   uint64_t changed = 0;
@@ -33,7 +34,10 @@ struct Sighting {
   uint64_t path = 0;
   uint64_t path_on_server = 0;
 
-  KS_FIELDS(inode, number, reach, doubtful, device, born, changed, leaf, path, path_on_server)
+  uint64_t bound_from = 0;  // for a local file, the folder that a container's own bind mount shows
+
+  KS_FIELDS(inode, number, reach, doubtful, exported, device, born, changed, leaf, path, path_on_server,
+            bound_from)
 };
 
 }  // namespace keyspan::sysv

@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "sysv/files/device_numbers.h"
 #include "sysv/files/file_keys.h"
+#include "sysv/files/memos.h"
 #include "sysv/home/object_table.h"
 #include "sysv/keyspaces/space_directory.h"
 #include "sysv/quota/quota_server.h"
@@ -81,7 +82,7 @@ class Table final : public Machine {
   void decode_state(Decoder& in) override { in(*this); }
 
   KS_FIELDS(suspects_, closed_, sets_, queues_, segments_, quota_servers_, segments_made_, spaces_, frees_,
-            reminders_, unsure_, listings_, file_keys_, device_numbers_)
+            reminders_, unsure_, listings_, file_keys_, memos_, device_numbers_)
 
  private:
   template <class Use>
@@ -117,6 +118,11 @@ class Table final : public Machine {
     if (const auto* file = std::get_if<Sighting>(&call.request)) {
       const int bits = file_keys_.resolve(from.node, *file);
       return context.reply(call, bits >= 0 && birth_.lost_at != 0 ? bits + Sighting::kRecordLost : bits);
+    }
+    if (const auto* memo = std::get_if<Memo>(&call.request)) {
+      const KeySpaceId space = call.subject.credentials.space;
+      const int64_t value = closed_.contains(space) ? -EIDRM : memos_.resolve(space, *memo);
+      return context.reply(call, value >= 0 && birth_.lost_at != 0 ? value | Memo::kRecordLost : value);
     }
     if (!reminders_.empty() && std::holds_alternative<Get>(call.request) &&
         call.subject.credentials.space != kDefaultSpace)
@@ -174,6 +180,7 @@ class Table final : public Machine {
 
   void close(const SpaceRange& spaces, const StepContext& context) {
     closed_.add(spaces);
+    memos_.forget(spaces);
     sets_.close(spaces, context);
     queues_.close(spaces, context);
     segments_.close(spaces, context);
@@ -227,6 +234,7 @@ class Table final : public Machine {
   std::map<std::pair<KeySpaceId, Kind>, QuotaServer> quota_servers_;  // see kQuotaServerShard
   uint64_t segments_made_ = 0;
   FileKeys file_keys_;
+  Memos memos_;
   DeviceNumbers device_numbers_;
   SpaceDirectory spaces_;
   KeeperJobs<Free> frees_;  // of destroyed segments' pages

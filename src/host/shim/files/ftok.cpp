@@ -4,20 +4,20 @@
 #include <sys/ipc.h>
 
 #include <algorithm>
-#include <climits>
 #include <cstring>
 
-#include "abi/path_hash.h"
-#include "shim/ipc/exchange.h"
+#include "shim/files/sightings.h"
+#include "shim/ipc/seat.h"
 #include "shim/memory/foreign_code.h"
 #include "shim/runtime/agent.h"
-#include "shim/runtime/descriptors.h"
 #include "shim/runtime/kernel.h"
+#include "shim/runtime/latest.h"
+#include "sysv/files/path_key.h"
 
 namespace keyspan::shim {
 namespace {
 
-using devices::PathHash;
+using sysv::kFileKeyMask;
 using sysv::Sighting;
 
 // One of the last files that the program passed to stat. Threads may spoil each other's, which costs at most
@@ -31,74 +31,71 @@ struct Clue {
 constinit Clue clues[4] = {};
 constinit Clue doubtful_clue = {};  // kept however many follow
 constinit std::atomic<uint32_t> clues_noted = 0;
-constinit std::atomic<uint32_t> last_from_ftok = 0;  // without the project
+// What ftok has given: each key without its project, below a digest of the sighting.
+constinit Latest<std::atomic<uint64_t>, 256> given_keys{};
 constinit std::atomic<bool> has_warned = false;
 
-// Many files have the same whole second.
-uint64_t instant(const statx_timestamp& time) {
-  return time.tv_nsec == 0 ? 0 : time.tv_sec * 1'000'000'000 + time.tv_nsec;
+// libc's formula, without the project.
+uint32_t formula(uint64_t inode, uint64_t device) { return (inode & 0xffff) | (device & 0xff) << 16; }
+
+uint64_t tag_of(const Sighting& file) {
+  return sysv::digest(file.device, file.inode, file.changed, file.path, file.bound_from) &
+         ~uint64_t{kFileKeyMask};
 }
 
-Sighting glimpse(const struct statx& file, const devices::Place& place) {
-  return {.inode = file.stx_ino,
-          .number = place.number,
-          .reach = place.reach,
-          .doubtful = place.doubtful,
-          .device = uint64_t{place.machine} << 32 | device_of(file),
-          .born = (file.stx_mask & STATX_BTIME) != 0 ? instant(file.stx_btime) : 0,
-          .changed = instant(file.stx_ctime)};
-}
+struct ClusterKey {
+  long key = 0;                 // without the project, or -errno
+  const char* doubt = nullptr;  // a warning, for the path to follow
+};
 
-// The path without links. Without /proc, as after chroot, the one that was given.
-std::string_view real_path(int descriptor, const char* given, char (&buffer)[PATH_MAX]) {
-  char digits[12] = {};
-  char* first = std::end(digits) - 1;
-  for (; descriptor != 0 || *first == '\0'; descriptor /= 10)
-    *--first = static_cast<char>('0' + descriptor % 10);
-  char link[48];
-  stpcpy(stpcpy(link, "/proc/thread-self/fd/"), first);
-  const long size = raw(SYS_readlink, link, buffer, sizeof(buffer));
-  return failed(size) ? std::string_view(given) : std::string_view(buffer, size);
-}
+constexpr char kRecordLost[] =
+    "the cluster has lost a shard, so ftok's key may differ from one that it gave before for ";
 
-long sight(int descriptor, const char* given, Sighting& sighting) {
-  // A network file system's client must not answer from its cache: another may have seen a later change.
-  struct statx file{};
-  if (const long error =
-          marked(SYS_statx, descriptor, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, kMountAndTimes, &file))
-    return error;
-  const devices::Place place = place_of({descriptor, "", AT_EMPTY_PATH}, file);
-  char buffer[PATH_MAX];
-  std::string_view real = real_path(descriptor, given, buffer);
-  sighting = glimpse(file, place);
-  sighting.leaf = PathHash().add(real).leaf();
-  sighting.path = std::max<uint64_t>(PathHash().add(real).whole(), 1);
-  if (place.reach == Sighting::Reach::Named || place.reach == Sighting::Reach::Unnamed) {
-    real.remove_prefix(std::min<size_t>(place.point_length, real.size()));
-    const PathHash there = PathHash(place.path_on_server).add(real);
-    sighting.leaf = there.leaf();
-    if (place.has_folder) sighting.path_on_server = there.whole();
+ClusterKey key_of_path(const Sighting& file, uint32_t own_key, SignalHold& signals) {
+  for (const uint64_t given : given_keys.values()) {
+    if (const uint64_t key = given ^ tag_of(file); key <= kFileKeyMask) return {static_cast<long>(key)};
   }
-  return 0;
+  const auto ask = [&](const sysv::Memo& memo) { return ask_cluster(memo, signals); };
+  const sysv::PathKey found = sysv::PathKeySearch(file, ask).run(own_key);
+  if (found.error == EIDRM) return {own_key};  // a removed key space has no object under any key
+  if (found.error == ENOSPC) {
+    return {own_key,
+            "ftok has no room to remember another path, so other machines may get another key for this one. "
+            "Remove key spaces that are not in use, or use a shared file system: "};
+  }
+  if (found.error != 0) return {-found.error};
+  if (found.has_other_key) {
+    return {found.key,
+            "ftok has given this file another key under another name, since another machine has used this "
+            "path. Use one name for it everywhere: "};
+  }
+  if (file.exported != 0 && found.key != own_key) {
+    return {found.key,
+            "ftok gives this file the key of another machine's local file. If a third mounts it from here, "
+            "that one gets another key: "};
+  }
+  return {found.key, found.record_lost ? kRecordLost : nullptr};
 }
 
-long sight_by_name(int folder, const char* path, Sighting& sighting) {
-  const SignalsBlocked blocked;
-  const DescriptorsBorrowed borrowed;
-  const long descriptor = raw(SYS_openat, folder, path, O_PATH | O_CLOEXEC);
-  if (failed(descriptor)) return descriptor;
-  const long error = sight(descriptor, path, sighting);
-  raw(SYS_close, descriptor);
-  return error;
-}
-
-long ask_cluster(const Sighting& sighting, SignalHold& signals) {
-  Seat* seat = take_seat(Need::Essential);
-  if (seat == nullptr) return -ENOMEM;
-  seat->slot->frame = {.op = programs::Op::Ftok, .length = sizeof(sighting)};
-  std::memcpy(seat->slot->data(), &sighting, sizeof(sighting));
-  Exchange(*seat, signals).run();
-  return seat->slot->frame.result;
+ClusterKey key_of(const Sighting& file, SignalHold& signals) {
+  const long bits = ask_cluster(file, signals);
+  if (bits == -ENOTUNIQ) {
+    return {
+        bits,
+        "ftok cannot tell whether this is the file with the same name and inode number that another node has "
+        "used. Mount a shared file system at one path on all machines, or use another file: "};
+  }
+  if (bits == -ENOSPC) {
+    return {
+        bits,
+        "ftok has no room to remember another file, and needs to for this one. Use a file system that all "
+        "machines mount from one source: "};
+  }
+  if (bits < 0) return {bits};
+  ClusterKey result{formula(file.inode, bits)};
+  if (file.reach == Sighting::Reach::Local && file.path != 0) result = key_of_path(file, result.key, signals);
+  if (result.key >= 0 && bits >= Sighting::kRecordLost) result.doubt = kRecordLost;
+  return result;
 }
 
 // Whether the low 16 bits of the inode number show in the key, as in libc's formula and most others.
@@ -115,16 +112,16 @@ bool shows_inode(uint32_t key, const Sighting& file) {
       clue.path[0] != '\0' ? sight_by_name(clue.folder, clue.path, whole) : sight(clue.folder, "", whole);
   const bool is_still_there =
       error == 0 && whole.inode == clue.sighting.inode && whole.device == clue.sighting.device;
-  return ask_cluster(is_still_there ? whole : clue.sighting, signals) != (clue.sighting.number & 0xff);
+  const ClusterKey found = key_of(is_still_there ? whole : clue.sighting, signals);
+  return found.doubt != nullptr || found.key != formula(clue.sighting.inode, clue.sighting.number);
 }
-
-// Without the project.
-uint32_t key_of(const struct stat& file) { return (file.st_ino & 0xffff) | (file.st_dev & 0xff) << 16; }
 
 constinit thread_local key_t exempt_key = IPC_PRIVATE;
 
 bool may_be_own(key_t key) {
-  return key != IPC_PRIVATE && key != exempt_key && (key & 0xffffff) != last_from_ftok;
+  return key != IPC_PRIVATE && key != exempt_key &&
+         std::ranges::none_of(given_keys.values(),
+                              [&](uint64_t given) { return ((given ^ key) & kFileKeyMask) == 0; });
 }
 
 void warn_once(const char* path) {
@@ -175,31 +172,19 @@ long stat_for_ftok(const char* path, struct stat& file) {
   if (const long error = enroll()) return error;
   if (const long error = sight_by_name(AT_FDCWD, path, sighting)) return error;
   SignalHold signals;
-  const long bits = ask_cluster(sighting, signals);
-  if (bits == -ENOTUNIQ) {
-    warn(
-        "ftok cannot tell whether this is the file with the same name and inode number that another node has "
-        "used. Mount a shared file system at one path on all machines, or use another file: ",
-        path);
-  } else if (bits == -ENOSPC) {
-    warn(
-        "ftok has no room to remember another file, and needs to for this one. Use a file system that all "
-        "machines mount from one source: ",
-        path);
-  }
-  if (bits < 0) return bits;
-  if (bits >= Sighting::kRecordLost)
-    warn("the cluster has lost a shard, so ftok's key may differ from one that it gave before for ", path);
-  file.st_ino = sighting.inode;
-  file.st_dev = (sighting.number & ~0xffU) | bits % Sighting::kRecordLost;
-  last_from_ftok = key_of(file);
+  const auto [key, doubt] = key_of(sighting, signals);
+  if (doubt != nullptr) warn(doubt, path);
+  if (key < 0) return key;
+  file.st_ino = key & 0xffff;
+  file.st_dev = key >> 16;
+  given_keys.add(tag_of(sighting) | key);
   return 0;
 }
 
 KS_EXPORT key_t ftok(const char* path, int project) noexcept {
   struct stat file{};
   if (const long error = stat_for_ftok(path, file)) return to_libc(error);
-  return static_cast<key_t>(key_of(file) | (project & 0xffU) << 24);
+  return static_cast<key_t>(formula(file.st_ino, file.st_dev) | (project & 0xffU) << 24);
 }
 
 }  // namespace keyspan::shim

@@ -9,8 +9,8 @@
 
 namespace keyspan::shim {
 
-// stat, with the 8 bits of device number that the cluster has for the file; see sysv/files/file_keys.h.
-// Returns 0 or -errno.
+// stat, with the numbers from which libc's formula makes the cluster's key for the file; see
+// sysv/files/file_keys.h and path_key.h. Returns 0 or -errno.
 long stat_for_ftok(const char* path, struct stat& file);
 
 // Remembers a file that the program may make a key from.
