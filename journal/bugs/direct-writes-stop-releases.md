@@ -1,5 +1,7 @@
 # Direct writes that never paused held up a node's releases
 
+The agent's search for threads in a write is deleted, since [a release now waits for every pin](release-passes-slow-aio.md#the-fix).
+
 **Found by** a model tester of [the fix that makes releases wait for writes](release-beside-pipe.md). It was never released.
 
 **How it showed.** Threads kept writing a page to a file with `O_DIRECT`. After one store to it, no `semop` on that node returned. A thread that was blocked in an ordinary write to a pipe did the same beside a long read.

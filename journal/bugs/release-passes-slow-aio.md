@@ -1,5 +1,7 @@
 # A release passes a written page that stays pinned
 
+Fixed: [the release now waits](#the-fix). The first part records why 0.5.0 let it pass.
+
 **Found** while fixing [releases beside held pages](release-beside-pipe.md).
 
 **How it shows.** A program writes a page and announces it while an asynchronous write, a read or a device has had it pinned for a second. A crash before the pin ends loses the page, with SIGBUS.
@@ -7,8 +9,6 @@
 **Cause.** A pinned page may still change, so it cannot be saved, and the pin may never end, so the release cannot wait.
 
 **Partly fixed.** `io_submit` [saves the node's pages first](direct-writes-stop-releases.md), so what was written before the request is safe. What is left is a store to a page during its transfer, and a dynamic program's inline `io_submit`, as old versions of libaio make it. For a read or a device the page really is being written.
-
-**Tests.** `test_a_page_is_saved_before_an_asynchronous_write_takes_it` in `tests/clients/test_pins.py`. Its dynamic inline case is expected to fail, and so is `test_a_release_waits_for_an_asynchronous_transfer_out_of_a_written_page`.
 
 **An attempt at the inline call, undone.** The filter reported it, and the tracer had the thread visit the shim first. The case passed. But the model tester `b6-later` showed harm with no fault, even in programs with no segment.
 Beside a timer of 1 ms the call restarted all but for ever (`timer-starves-io-submit`). Marking the call after its visit cured that, but not at 200 µs. Under `strace`, 2.5% of such calls gave EINTR (`straced-io-submit-eintr`). And each took 350 µs, against 3.
@@ -35,3 +35,20 @@ sends no packet, so the survivors are in the same state in both. The copy is sta
 | Save a snapshot, and unmap the page so that the next access asks for it again | The end of a read is news of its data, and comes with no access to the page. |
 | Hold a store back until its page's outgoing pins end | Exact for a transfer, but a store to memory that a device has registered to read would never end. |
 | Follow each write to its event in the context's ring | It could be exact for kernel AIO, and was not built. The shim would keep a table of writes and scan the ring at every `io_submit`, before it wraps, and the agent would read both. An entry that outlived its write would stop a node for ever beside registered memory. |
+
+## The fix
+"No fix is possible" was wrong. It showed that a release cannot both return and be safe, but a release need not return: P0 allows delay, and a disk's read ends by itself. So the first row of that table is now the design.
+The one-second pass is deleted, and with it the search of `/proc` for threads that were in a `write`. Waiting needed five more changes.
+
+| Problem | Change |
+|---|---|
+| One job's registered buffer would stop every job of its node. | A release flushes and awaits only its own key space. The outbox orders its tickets by space, and a forked child's address space inherits its parent's. |
+| Reads that overlap on one page never leave a gap. | While a release waits for a page, new write faults on it are held back, in the doubling turns that a recall uses. A page that nobody waits for is not held back. |
+| An extent had one write-back with one ticket, so transfers that followed each other through it kept the first release waiting. | Pages that join behind a busy one get a second ticket. |
+| A tick stops after 512 pages of work and comes back at once, so three pinned extents would keep the agent spinning. This is by reading. | Each write-back has its own time to retry, which grows to 100 ms. |
+| The wait must be traceable. | After 2 s the message names each process that maps the segment. A pin has no owner in the kernel, so it cannot name just one. |
+
+**What it costs.** A program that reads ahead into a segment waits for its disk at each release, as it did before for up to a second. One that keeps a written page registered, or whose read ends only after its release, now hangs, with the message.
+
+**Tests.** `HeldRelease` in `unit.pages`, with and without strict saves. In `clients.pins`: `test_a_release_waits_for_a_transfer_out_of_a_written_page`, `test_the_holder_can_store_meanwhile_and_its_release_waits_for_the_read`,
+`test_a_pin_holds_up_only_its_own_key_space_and_its_process_is_named` and `test_transfers_that_always_overlap_hold_up_no_release`. The tests that required a release to pass a pin are gone.

@@ -1,5 +1,7 @@
 # Pages that the kernel has pinned for I/O
 
+The rule below by which a release passes a pinned page is deleted: [a release now waits](../bugs/release-passes-slow-aio.md#the-fix).
+
 ## Problem
 Direct I/O, `process_vm_writev` and drivers take a reference to a page, and then write it whatever the page tables say.
 Protecting and punching such a page both succeed, and what arrives later is lost. The shim bounced the reads that it

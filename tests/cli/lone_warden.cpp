@@ -36,7 +36,7 @@ class LoneWarden final : public os::Task {
     return {.on_freeze = [](bool frozen) { report(frozen ? "frozen" : "thawed"); },
             .on_programs_gone = [](const std::string&) { report("gone"); },
             .settle =
-                [this](std::function<void()> done) {
+                [this](KeySpaceId, std::function<void()> done) {
                   if (!holding_) return done();
                   held_ = std::move(done);
                   report("settling");

@@ -163,6 +163,7 @@ static void work_beside(void) {
   pthread_create(&thread, NULL, transfer_once, NULL);
   for (char line[16]; fgets(line, sizeof line, stdin) != NULL;) {
     memory[kPage - 2]++;
+    puts("stored");
     printf("%d\n", semop(set, &(struct sembuf){0, 1, 0}, 1));
   }
   pthread_join(thread, NULL);
@@ -185,18 +186,19 @@ static void lend_to_a_pipe(void) {
 // Stores and releases, for each line of input, while threads keep transferring the page.
 static void release_beside_many(void) {
   pthread_t thread;
-  for (long i = 0; i < 8; i++) pthread_create(&thread, NULL, transfer_for_ever, memory + i % 3 * kPart);
+  for (long i = 0; i < (writes() ? 8 : 3); i++)
+    pthread_create(&thread, NULL, transfer_for_ever, memory + i % 3 * kPart);
   while (getchar() != EOF) {
     memory[kPage - 2]++;
     printf("%d\n", post());
   }
 }
 
-static void* fill_a_pipe(void* unused) {
-  int ends[2];
-  if (pipe(ends) != 0) exit(1);
-  while (write(ends[1], memory, kPage) > 0) continue;
-  return unused;
+static void release_and_detach(void) {
+  memory[0]++;
+  const int posted = post();
+  memory[0]++;
+  printf("%d %d\n", posted, shmdt(memory));
 }
 
 // Releases, after a line of input, beside a transfer out of a written page.
@@ -223,8 +225,8 @@ int main(int argc, char** argv) {
   if (!strcmp(action, "pipe")) lend_to_a_pipe();
   if (!strcmp(action, "sending")) release_beside_a_write();
   if (!strcmp(action, "streaming")) release_beside_many();
-  if (!strcmp(action, "piping")) pthread_create(&thread, NULL, fill_a_pipe, NULL);
-  if (!strcmp(action, "piping") || !strcmp(action, "beside")) work_beside();
+  if (!strcmp(action, "release")) release_and_detach();
+  if (!strcmp(action, "beside")) work_beside();
   if (!strcmp(action, "dirty")) memory[kPage - 2]++, transfer_once(NULL);
   if (!strcmp(action, "once")) transfer_once(NULL), getchar();
   if (!strcmp(action, "overlap")) {

@@ -1,5 +1,6 @@
 """Pages that the kernel has pinned for I/O. It writes them whatever the page tables say."""
 
+import re
 import select
 import subprocess
 from pathlib import Path
@@ -120,17 +121,30 @@ def test_a_writer_waits_for_a_transfer_out_of_a_read_copy(start, hold):
 
 
 @pytest.mark.parametrize("wanted", [False, True])
-def test_the_holder_can_store_and_release_meanwhile(start, hold, wanted):
+def test_the_holder_can_store_meanwhile_and_its_release_waits_for_the_read(cluster, start, hold, wanted):
     holder, gate = hold("beside", "aio")
     taker = start(1, "take") if wanted else None
     if taker:
-        assert "is pinned" in line_of(holder.stderr)
-    for _ in range(20):
-        print(file=holder.stdin, flush=True)
-        assert line_of(holder.stdout) == "0\n"
+        assert "another machine waits" in line_of(holder.stderr)
+    print(file=holder.stdin, flush=True)
+    assert line_of(holder.stdout) == "stored\n"
+    if not taker:
+        assert "releases wait for page 0" in line_of(holder.stderr)
+    assert not select.select([holder.stdout], [], [], 0)[0]
+    before = pages_saved(cluster)
     gate.unlink()
-    assert line_of(holder.stdout) == "right\n"
+    assert {holder.stdout.readline(), holder.stdout.readline()} == {"right\n", "0\n"}
+    assert pages_saved(cluster) > before
     assert (taker or start(1, "take")).stdout.read() == "attached\nELF\n"
+
+
+def test_a_pin_holds_up_only_its_own_key_space_and_its_process_is_named(cluster, key, hold):
+    holder, _ = hold("sending", "aio")
+    print(file=holder.stdin, flush=True)
+    assert re.search(r'releases wait for page 0.* for process \d+ "pinner"', line_of(holder.stderr))
+    other_job = cluster.keyspan("run", "--node", 0, "--space", f"beside{key}", "--", PINNER, "release", key)
+    assert other_job.stdout == "0 0\n"
+    assert not select.select([holder.stdout], [], [], 0)[0]
 
 
 @both_programs
@@ -143,8 +157,9 @@ def test_a_page_that_was_given_to_a_pipe_is_saved_at_a_release(cluster, key, sta
     assert holder.communicate("\n", timeout=60)[0] == "ELF\n"
 
 
-def test_a_release_waits_for_a_transfer_out_of_a_written_page(cluster, hold):
-    holder, gate = hold("sending", "write")
+@pytest.mark.parametrize("route", ["write", "aio_write"])
+def test_a_release_waits_for_a_transfer_out_of_a_written_page(cluster, hold, route):
+    holder, gate = hold("sending", route)
     print(file=holder.stdin, flush=True)
     assert "releases wait for page 0" in line_of(holder.stderr)
     assert not select.select([holder.stdout], [], [], 0)[0]
@@ -154,12 +169,11 @@ def test_a_release_waits_for_a_transfer_out_of_a_written_page(cluster, hold):
     assert pages_saved(cluster) > before
 
 
-@pytest.mark.parametrize(("action", "route"), [("streaming", "libc_write"), ("piping", "aio")])
+@pytest.mark.parametrize("route", ["libc_write", "aio"])
 @both_programs
-def test_writes_that_never_end_hold_up_no_release(hold, action, route, program):
-    holder, gate = hold(action, route, program)
-    if action == "streaming":
-        gate.unlink()
+def test_transfers_that_always_overlap_hold_up_no_release(hold, route, program):
+    holder, gate = hold("streaming", route, program)
+    gate.unlink()
     for _ in range(5):
         print(file=holder.stdin, flush=True)
         assert line_of(holder.stdout) == "0\n"
@@ -167,23 +181,13 @@ def test_writes_that_never_end_hold_up_no_release(hold, action, route, program):
 
 @pytest.mark.parametrize("program, route", [
     (PINNER, "libaio_write"),
-    pytest.param(PINNER, "aio_write", marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: release-passes-slow-aio")),
     (PINNER.with_name("pinner-static"), "libaio_write"),
     (PINNER.with_name("pinner-static"), "aio_write"),
-], ids=["dynamic", "dynamic-inline", "static", "static-inline"])
+], ids=["dynamic", "static", "static-inline"])
 def test_a_page_is_saved_before_an_asynchronous_write_takes_it(cluster, hold, program, route):
     before = pages_saved(cluster)
     hold("dirty", route, program)
     assert pages_saved(cluster) > before
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: release-passes-slow-aio")
-def test_a_release_waits_for_an_asynchronous_transfer_out_of_a_written_page(cluster, hold):
-    holder, _ = hold("sending", "aio_write")
-    before = pages_saved(cluster)
-    print(file=holder.stdin, flush=True)
-    returned = select.select([holder.stdout], [], [], 60)[0]
-    assert not returned or pages_saved(cluster) > before
 
 
 def test_pins_that_always_overlap_do_not_starve_another_node(start, hold):

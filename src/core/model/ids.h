@@ -56,15 +56,19 @@ struct Address {
 
 std::string to_string(const Address& address);
 
+// Counted up and never reused, so a name that is removed and made again is another space.
+using KeySpaceId = uint64_t;
+
 // A shared memory segment as the page layer knows it.
 struct SegmentInfo {
   uint64_t id = 0;       // never reused, unlike the System V id
   uint64_t size = 0;     // bytes, as asked for
   MapVersion born = 0;   // a page shard lost at or after this version may have held its pages
   uint32_t creator = 0;  // the user to whom its pages are charged
+  KeySpaceId space = 0;
 
   bool operator==(const SegmentInfo&) const = default;
-  KS_FIELDS(id, size, born, creator)
+  KS_FIELDS(id, size, born, creator, space)
 };
 
 }  // namespace keyspan

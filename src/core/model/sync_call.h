@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "base/fields.h"
+#include "model/ids.h"
 
 namespace keyspan {
 
@@ -34,6 +35,7 @@ struct SyncCall {
   Move move = Move::Other;
   bool releases = false;  // others can learn from it that the thread's work is done
   bool undone = false;    // wholly, by SEM_UNDO
+  KeySpaceId space = 0;
 
   Lock lock() const { return {object, semaphores}; }
   bool may_lock() const { return move == Move::Take || move == Move::Exclude; }

@@ -70,7 +70,8 @@ inline constexpr Duration kLongestExecution = 500ms;
 struct Leaving {
   enum class Reason : uint8_t {
     Chosen,    // by this node
-    Recalled,  // another node waits, and the cache asks again until they have left
+    Released,  // a release waits, and the cache asks again until they have left
+    Recalled,  // the same, for another node
     Final,     // no program has a use for them any more, and they leave even if they are busy
   };
 
@@ -84,7 +85,6 @@ struct Leaving {
 // Pages that must stay for now: the kernel holds them for I/O, which no page table can stop.
 struct Busy {
   PageSet pages;
-  PageSet lasting;   // those of them that count as still being written, so that no release waits
   Duration retry{};  // when to ask again
 };
 

@@ -185,7 +185,8 @@ std::optional<SyncCall> as_sync_call(const Subject& subject, const Request& requ
   const auto* operate = std::get_if<Operate>(&request);
   SyncCall call{.thread = static_cast<uint32_t>(subject.tid),
                 .process = static_cast<uint32_t>(subject.pid),
-                .releases = releases(request)};
+                .releases = releases(request),
+                .space = subject.credentials.space};
   if (!call.releases && operate == nullptr && !std::holds_alternative<Receive>(request)) return std::nullopt;
   const Target target = target_of(request);
   call.object = uint64_t{static_cast<uint32_t>(target.id)} << 8 | request.index();

@@ -27,7 +27,7 @@ enum class Bell : uint8_t {
   Settle,   // answered once the homes know of every change to the node's mappings
   Recount,  // the same, after looking for mappings that were split or merged
   Forked,   // the same, after finding the child that this thread has just made
-  Release,  // the same, and then once the node's written pages are saved
+  Release,  // the same, and then once the key space's written pages are saved
   Save,     // the same, with those that a release may leave unsaved under the cluster's settings
 };
 inline constexpr uint64_t kBells = 5;

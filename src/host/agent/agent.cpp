@@ -140,8 +140,9 @@ void Agent::serve(PidRange pids) {
           },
       .on_programs_gone = std::bind_front(&Agent::on_programs_gone, this),
       .settle =
-          [this](std::function<void()> done) {
-            server_->when_settled([this, done = std::move(done)] { node_.cache().release(done); });
+          [this](KeySpaceId space, std::function<void()> done) {
+            server_->when_settled(
+                [this, space, done = std::move(done)] { node_.cache().release(space, done); });
           },
       .find_space = std::bind_front(&KeySpaces::enter, key_spaces_.get()),
   };

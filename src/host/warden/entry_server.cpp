@@ -152,7 +152,7 @@ void EntryServer::on_readable(const std::shared_ptr<Runner>& runner) {
     return;
   }
   runner->group.reset();
-  settle_([this, weak = std::weak_ptr(runner)] {
+  settle_(runner->tag ? runner->tag->space.id : sysv::kDefaultSpace, [this, weak = std::weak_ptr(runner)] {
     const std::shared_ptr<Runner> waiting = weak.lock();
     if (!waiting || !listener_) return;
     const bool strays = control_.strays_killed != waiting->strays_before;

@@ -15,7 +15,7 @@ namespace keyspan::warden {
 // Serves entry.sock: lets each `keyspan run` in, and tells it how its program's end was settled.
 class EntryServer {
  public:
-  using Settle = std::function<void(std::function<void()> done)>;
+  using Settle = decltype(Hooks::settle);
   using FindSpace = decltype(Hooks::find_space);
 
   EntryServer(os::EventLoop& loop, const std::filesystem::path& run_dir, Control& control, Cgroups& groups,

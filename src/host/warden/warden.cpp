@@ -134,12 +134,12 @@ class Warden::Impl {
     ipc_namespace_ = open_file("/proc/thread-self/ns/ipc", O_RDONLY);
 
     entry_.emplace(loop, run_dir, *control_, groups_, space_tags_, hooks_.find_space,
-                   [this](std::function<void()> done) {
+                   [this](KeySpaceId space, std::function<void()> done) {
                      // A program that died with init must hear why, not that all is well. A killed init
                      // loses its memory before it kills the programs, but ends only after them.
                      if (control_->ending || faccessat(control_->node_proc, "1/exe", F_OK, 0) != 0)
                        on_guard_lost();
-                     if (!why_killed_) hooks_.settle(std::move(done));
+                     if (!why_killed_) hooks_.settle(space, std::move(done));
                    });
     freeze_watch_ = loop.watch(control_->wake_agent, EPOLLIN, [this](uint32_t) { on_freeze_or_thaw(); });
     warden_watch_ = loop.watch(guards_->warden.get(), EPOLLIN, [this](uint32_t) { on_guard_lost(); });

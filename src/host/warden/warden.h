@@ -43,7 +43,7 @@ struct Hooks {
 
   // A program started by `keyspan run` has ended. Call `done` once every death so far is committed, and the
   // node's pages are saved. It may be called at once, after the Warden is destroyed, or never.
-  std::function<void(std::function<void()> done)> settle;
+  std::function<void(KeySpaceId space, std::function<void()> done)> settle;
 
   // The user of a `keyspan run` wants to enter a named key space. `done` is called as for `settle`.
   std::function<void(pid_t runner, const std::string& name,

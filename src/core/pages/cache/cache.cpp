@@ -211,7 +211,9 @@ Saving Cache::begin_call(const SyncCall& call, std::function<void()> saved) {
   return saving;
 }
 
-void Cache::release(std::function<void()> saved) { parts_->releaser.release(std::move(saved)); }
+void Cache::release(KeySpaceId space, std::function<void()> saved) {
+  parts_->releaser.release(space, std::move(saved));
+}
 
 void Cache::wake(uint32_t thread) {
   if (parts_->fetcher.knows(thread)) parts_->prefetcher.wake(thread);
@@ -241,6 +243,12 @@ void Cache::save_writes(std::function<void()> done) {
   parts_->fetcher.pause_writing();
   parts_->saver.flush_all();
   parts_->outbox.when_all_saved(std::move(done));
+}
+
+void Cache::save_writes(KeySpaceId space, std::function<void()> done) {
+  parts_->fetcher.pause_writing();
+  parts_->saver.flush_space(space);
+  parts_->outbox.when_space_saved(space, std::move(done));
 }
 
 void Cache::free_segment(const SegmentInfo& segment, std::function<void()> done) {

@@ -86,12 +86,13 @@ class Cache final : public ShardClient {
   // lost still.
   void clear_lost(SegmentId segment, std::function<void(Report)> done);
 
-  // Unless the result is None, `saved` runs once the writes that the call releases are saved.
+  // Unless the result is None, `saved` runs once the writes that the call releases are saved. They are all
+  // in its key space, and it waits for as long as the kernel holds one of their pages.
   Saving begin_call(const SyncCall& call, std::function<void()> saved);
 
   // A release that is no such call: a detach, or the end of a job. Without strict saves it covers only what
   // processes wrote before they left their segments.
-  void release(std::function<void()> saved);
+  void release(KeySpaceId space, std::function<void()> saved);
 
   // The thread is alive, and its sleeping call is about to succeed.
   void wake(uint32_t thread);
@@ -112,6 +113,7 @@ class Cache final : public ShardClient {
 
   // Saves everything written so far and gives back the write rights. Waits for Memory::deaths_committed.
   void save_writes(std::function<void()> done);
+  void save_writes(KeySpaceId space, std::function<void()> done);
 
   // Frees a destroyed segment's pages everywhere. Safe to repeat.
   void free_segment(const SegmentInfo& segment, std::function<void()> done);

@@ -50,7 +50,9 @@ Holding& Holdings::get(const ExtentId& extent) {
     holding.id = extent;
     holding.shard = shard_of(settings_, extent);
     holding.age = by_age_.insert(by_age_.end(), extent);
-    ++segments_.at(extent.segment).holdings;
+    Segment& segment = segments_.at(extent.segment);
+    holding.space = segment.info.space;
+    ++segment.holdings;
   }
   return holding;
 }
@@ -130,7 +132,7 @@ Departure Holdings::give_up(Holding& holding, const PageSet& save, const PageSet
   auto [returned, leaving] = strike(holding, save, drop, block);
   std::shared_ptr<Background> work = memory_.leave_later(leaving, block);
   if (work == nullptr) returned.destroyed = memory_.leave_now(leaving, block);
-  return {std::move(returned), std::move(work)};
+  return {holding.space, std::move(returned), std::move(work)};
 }
 
 void Holdings::list_attached(SegmentId first, SegmentId end, std::vector<SegmentId>& out) const {
@@ -142,9 +144,9 @@ void Holdings::list_attached(SegmentId first, SegmentId end, std::vector<Segment
 Departure Holdings::salvage(Holding& holding) {
   Block block;
   auto [returned, leaving] = strike(holding, {}, holding.held, block);
-  if (leaving.dropped.none()) return {std::move(returned)};
+  if (leaving.dropped.none()) return {holding.space, std::move(returned)};
   leaving.reason = Leaving::Reason::Final;
-  return {std::move(returned), memory_.salvage(leaving, block)};
+  return {holding.space, std::move(returned), memory_.salvage(leaving, block)};
 }
 
 // Ends the rights. Returns what the shard is to be told, and what Memory must do to make that true.
@@ -172,11 +174,23 @@ std::pair<Return, Leaving> Holdings::strike(Holding& holding, const PageSet& sav
 void Holdings::update_risk(const Holding& holding) {
   if ((holding.writable | holding.asked_to_write).any()) {
     at_risk_.insert(holding.id);
-    new_risks_.insert(holding.id);
+    new_risks_.emplace(holding.space, holding.id);
   } else {
     at_risk_.erase(holding.id);
-    new_risks_.erase(holding.id);
+    new_risks_.erase({holding.space, holding.id});
   }
+}
+
+std::vector<ExtentId> Holdings::take_new_risks(KeySpaceId space) {
+  std::vector<ExtentId> taken;
+  for (auto next = new_risks_.lower_bound({space, {}}); next != new_risks_.end() && next->first == space;
+       next = new_risks_.erase(next))
+    taken.push_back(next->second);
+  return taken;
+}
+
+void Holdings::recheck(const ExtentId& extent) {
+  if (at_risk_.contains(extent)) new_risks_.emplace(holdings_.at(extent).space, extent);
 }
 
 void Holdings::tidy(Holding& holding) {

@@ -17,6 +17,7 @@ namespace keyspan::pages {
 struct Holding {
   ExtentId id;
   ShardId shard = 0;
+  KeySpaceId space = 0;
 
   // Changed only by Holdings, which keeps Memory in step with them.
   PageSet held;      // may be read
@@ -40,6 +41,7 @@ struct Holding {
 
 // A Return that is not yet true: `work`, if there is any, is still copying or dropping its pages.
 struct Departure {
+  KeySpaceId space = 0;
   Return returned;  // with its pages of zeros still in
   std::shared_ptr<Background> work;
 };
@@ -97,11 +99,9 @@ class Holdings {
   // The extents that have write rights or have asked for some: those in which a crash could lose a page.
   const absl::btree_set<ExtentId>& at_risk() const { return at_risk_; }
 
-  // Those of them whose rights have changed since the last call, or that recheck() has named.
-  absl::btree_set<ExtentId> take_new_risks() { return std::exchange(new_risks_, {}); }
-  void recheck(const ExtentId& extent) {
-    if (at_risk_.contains(extent)) new_risks_.insert(extent);
-  }
+  // Those of a key space whose rights have changed since the last call, or that recheck() has named.
+  std::vector<ExtentId> take_new_risks(KeySpaceId space);
+  void recheck(const ExtentId& extent);
 
  private:
   struct Segment {
@@ -123,7 +123,7 @@ class Holdings {
   std::list<ExtentId> by_age_;
   uint64_t asked_pages_ = 0;
   absl::btree_set<ExtentId> at_risk_;
-  absl::btree_set<ExtentId> new_risks_;
+  absl::btree_set<std::pair<KeySpaceId, ExtentId>> new_risks_;
 };
 
 }  // namespace keyspan::pages

@@ -16,7 +16,7 @@ namespace keyspan::pages {
 class FakeMemory final : public Memory {
  public:
   enum class State : uint8_t { Running, Waiting, Failed };
-  enum class IoHold : uint8_t { None, Brief, Lasting };
+  enum class IoHold : uint8_t { None, Held };
 
   // Tries one access. Returns the page's bytes, to be used at once; or null, and then the thread has
   // faulted: try again once it is Running. It is Failed if it got SIGBUS.
@@ -115,7 +115,6 @@ class FakeMemory final : public Memory {
       if (leaving.written.has(place)) stored.writers.clear();
       if (leaving.reason == Leaving::Reason::Final) stored.io_hold = IoHold::None;
       if (stored.io_hold != IoHold::None) busy.pages |= PageSet::of(place);
-      if (stored.io_hold == IoHold::Lasting) busy.lasting |= PageSet::of(place);
     }
     return busy;
   }

@@ -208,7 +208,7 @@ TEST_F(Parking, AKilledThreadDoesNotWaitForAPageThatIsHeldElsewhere) {
   FakeMemory& holder = cluster_.nodes[5].memory;
   holder.on_begin_remote_exec = nullptr;
   ASSERT_NE(cluster_.access(5, crowd_.segment, 0, Access::Write, 1000), nullptr);
-  holder.set_io_hold(crowd_.segment, 0, FakeMemory::IoHold::Lasting);
+  holder.set_io_hold(crowd_.segment, 0, FakeMemory::IoHold::Held);
   wait(3, 0);
   EXPECT_TRUE(turned_back_.empty());
   cluster_.nodes[3].cache.cancel_remote_exec(1000);

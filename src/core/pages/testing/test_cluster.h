@@ -97,8 +97,8 @@ class TestCluster : public Clock {
     }
   }
 
-  SegmentId add_segment(uint64_t pages, MapVersion born = 1) {
-    segments.push_back({segments.size() + 1, pages * kPageSize, born});
+  SegmentId add_segment(uint64_t pages, MapVersion born = 1, KeySpaceId space = 0) {
+    segments.push_back({segments.size() + 1, pages * kPageSize, born, 0, space});
     for (Node& node : nodes) node.cache.attach(segments.back());
     return segments.back().id;
   }

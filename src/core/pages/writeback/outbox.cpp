@@ -10,14 +10,15 @@ void Outbox::begin(const Origin& self, ShardPort& port) {
   port_ = &port;
   incarnation_ = self.incarnation;
   for (const auto& [shard, session] : sessions_) {
-    for (const auto& [handed, work] : session.hand_backs) queue(shard, {handed, false, work});
+    for (const auto& [space, handed, work] : session.hand_backs) queue(shard, {handed, false, work});
   }
 }
 
 void Outbox::end(const std::vector<Departure>& held) {
   while (!departing_.empty()) discard_departures(departing_.begin()->first);
   std::map<ExtentId, Salvaged> extents;
-  auto add = [&](const Return& returned) {
+  auto add = [&](KeySpaceId space, const Return& returned) {
+    extents[returned.extent].space = space;
     HandBack& handed = extents[returned.extent].handed;
     handed.changed |= returned.changed;
     handed.destroyed = (handed.destroyed - returned.changed) | returned.destroyed;
@@ -26,12 +27,12 @@ void Outbox::end(const std::vector<Departure>& held) {
   for (auto& [shard, session] : sessions_) {
     for (Unsaved& unsaved : session.unsaved) {
       if (unsaved.work != nullptr) unsaved.returned.destroyed = unsaved.work->destroyed();
-      add(unsaved.returned);
+      add(unsaved.space, unsaved.returned);
     }
     session.unsaved.clear();
   }
-  for (const auto& [returned, work] : held) {
-    add(returned);
+  for (const auto& [space, returned, work] : held) {
+    add(space, returned);
     extents[returned.extent].work = work;
   }
   for (auto& [extent, salvaged] : extents) {
@@ -49,12 +50,13 @@ void Outbox::end(const std::vector<Departure>& held) {
   second_wave_.clear();
   unsaved_bytes_ = 0;
   open_.clear();
-  open_by_age_.clear();
+  open_by_space_.clear();
   for (const auto& [shard, session] : sessions_) {
-    for (const Salvaged& salvaged : session.hand_backs) open_ticket(salvaged.handed.extent, kOldestTicket);
+    for (const Salvaged& salvaged : session.hand_backs)
+      open_ticket(salvaged.space, salvaged.handed.extent, kOldestTicket);
   }
   waiters_.clear();
-  waiters_for_all_.clear();
+  space_waiters_.clear();
   finished_.clear();
 }
 
@@ -119,21 +121,22 @@ void Outbox::give_back(ShardId shard, Departure departure, Ticket ticket) {
   Return& returned = departure.returned;
   queue(shard, {returned, returned.changed.any(), departure.work});
   if (returned.rights.none()) return;
-  open_ticket(returned.extent, ticket);
+  open_ticket(departure.space, returned.extent, ticket);
   unsaved_bytes_ += returned.data.bytes.size();
-  sessions_[shard].unsaved.push_back({std::move(returned), ticket, std::move(departure.work)});
+  sessions_[shard].unsaved.push_back(
+      {departure.space, std::move(returned), ticket, std::move(departure.work)});
 }
 
-Outbox::Ticket Outbox::open_ticket(const ExtentId& extent, Ticket ticket) {
-  open_.emplace(extent, ticket);
-  open_by_age_.insert(ticket);
+Outbox::Ticket Outbox::open_ticket(KeySpaceId space, const ExtentId& extent, Ticket ticket) {
+  open_.emplace(std::pair(extent, ticket), space);
+  open_by_space_.emplace(space, ticket);
   return ticket;
 }
 
 void Outbox::close_ticket(const ExtentId& extent, Ticket ticket) {
-  open_.erase(open_.find({extent, ticket}));
-  open_by_age_.erase(open_by_age_.find(ticket));
-  finish_waiters_for_all();
+  const KeySpaceId space = open_.extract(open_.find({extent, ticket})).mapped();
+  open_by_space_.erase(open_by_space_.find({space, ticket}));
+  finish_waiters_for(space);
   for (auto next = waiters_.lower_bound({extent, 0});
        next != waiters_.end() && next->first.first == extent && is_saved(extent, next->first.second);
        next = waiters_.erase(next)) {
@@ -142,19 +145,48 @@ void Outbox::close_ticket(const ExtentId& extent, Ticket ticket) {
 }
 
 void Outbox::when_all_saved(std::function<void()> done) {
-  waiters_for_all_.emplace_back(mark(), std::move(done));
-  finish_waiters_for_all();
+  Marks marks;
+  const Ticket now = mark();
+  for (const auto& [open, space] : open_) marks[open.first] = now;
+  when_saved(marks, std::move(done));
 }
 
-void Outbox::finish_waiters_for_all() {
-  for (; !waiters_for_all_.empty() && is_all_saved(waiters_for_all_.front().first);
-       waiters_for_all_.pop_front())
-    finished_.push_back(std::move(waiters_for_all_.front().second));
+void Outbox::when_space_saved(KeySpaceId space, std::function<void()> done) {
+  space_waiters_.emplace(std::pair(space, mark()), std::move(done));
+  finish_waiters_for(space);
+}
+
+void Outbox::finish_waiters_for(KeySpaceId space) {
+  for (auto next = space_waiters_.lower_bound({space, 0});
+       next != space_waiters_.end() && next->first.first == space &&
+       is_space_saved(space, next->first.second);
+       next = space_waiters_.erase(next))
+    finished_.push_back(std::move(next->second));
+}
+
+bool Outbox::is_space_saved(KeySpaceId space, Ticket mark) const {
+  const auto oldest = open_by_space_.lower_bound({space, 0});
+  return oldest == open_by_space_.end() || oldest->first != space || oldest->second > mark;
+}
+
+bool Outbox::is_awaited(const Holding& holding, Ticket ticket) const {
+  const auto has_mark = [&](const auto& waiters, const auto& scope) {
+    const auto next = waiters.lower_bound({scope, ticket});
+    return next != waiters.end() && next->first.first == scope;
+  };
+  return has_mark(space_waiters_, holding.space) || has_mark(waiters_, holding.id);
 }
 
 bool Outbox::is_saved(const ExtentId& extent, Ticket mark) const {
   const auto oldest = open_.lower_bound({extent, 0});
-  return oldest == open_.end() || oldest->first != extent || oldest->second > mark;
+  return oldest == open_.end() || oldest->first > std::pair(extent, mark);
+}
+
+Outbox::Marks Outbox::unsaved_in(KeySpaceId space, Marks marks) const {
+  absl::erase_if(marks, [&](const auto& mark) {
+    return is_saved(mark.first, mark.second) || open_.lower_bound({mark.first, 0})->second != space;
+  });
+  return marks;
 }
 
 void Outbox::when_saved(const Marks& marks, std::function<void()> done) {

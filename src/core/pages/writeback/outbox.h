@@ -50,17 +50,20 @@ class Outbox {
   void ask_about_deaths();
 
   Ticket present_ticket() const { return ticket_; }
-  Ticket open_ticket(const ExtentId& extent) { return open_ticket(extent, ticket_); }
+  Ticket open_ticket(const Holding& holding) { return open_ticket(holding.space, holding.id, ticket_); }
   void close_ticket(const ExtentId& extent, Ticket ticket);
 
   // Covers the tickets that are open now, and no later one.
   Ticket mark() { return ticket_++; }
   bool is_saved(const ExtentId& extent, Ticket mark) const;
-  bool is_all_saved(Ticket mark) const { return open_by_age_.empty() || *open_by_age_.begin() > mark; }
+  bool is_space_saved(KeySpaceId space, Ticket mark) const;
+  bool is_awaited(const Holding& holding, Ticket ticket) const;
+  Marks unsaved_in(KeySpaceId space, Marks marks) const;
 
   // take_finished() gives `done` back once the tickets that the marks cover have been closed.
   void when_saved(const Marks& marks, std::function<void()> done);
-  void when_all_saved(std::function<void()> done);  // for a mark of every extent, in constant time
+  void when_space_saved(KeySpaceId space, std::function<void()> done);  // marks all its extents at one stroke
+  void when_all_saved(std::function<void()> done);
   bool has_finished() const { return !finished_.empty(); }
   std::function<void()> take_finished();
 
@@ -79,12 +82,14 @@ class Outbox {
   static constexpr Ticket kOldestTicket = 0;
 
   struct Unsaved {
+    KeySpaceId space = 0;
     Return returned;
     Ticket ticket = 0;
     std::shared_ptr<Background> work;
   };
 
   struct Salvaged {
+    KeySpaceId space = 0;
     HandBack handed;
     std::shared_ptr<Background> work;  // that fills its data
   };
@@ -111,8 +116,8 @@ class Outbox {
 
   using Queues = absl::btree_map<ShardId, std::vector<Bytes>>;
 
-  Ticket open_ticket(const ExtentId& extent, Ticket ticket);
-  void finish_waiters_for_all();
+  Ticket open_ticket(KeySpaceId space, const ExtentId& extent, Ticket ticket);
+  void finish_waiters_for(KeySpaceId space);
   void queue(ShardId shard, Queued queued);
   void dispatch(ShardId shard, Queued queued);
   void discard_departures(ShardId shard);
@@ -132,10 +137,10 @@ class Outbox {
   uint64_t unsaved_bytes_ = 0;
   uint64_t confirmations_ = 0;
   Ticket ticket_ = kOldestTicket;
-  absl::btree_multiset<std::pair<ExtentId, Ticket>> open_;
-  absl::btree_multiset<Ticket> open_by_age_;  // the same tickets
+  absl::btree_multimap<std::pair<ExtentId, Ticket>, KeySpaceId> open_;
+  absl::btree_multiset<std::pair<KeySpaceId, Ticket>> open_by_space_;  // the same tickets
   std::multimap<std::pair<ExtentId, Ticket>, std::shared_ptr<Waiter>> waiters_;
-  std::deque<std::pair<Ticket, std::function<void()>>> waiters_for_all_;  // by mark
+  std::multimap<std::pair<KeySpaceId, Ticket>, std::function<void()>> space_waiters_;
   std::deque<std::function<void()>> finished_;
 };
 

@@ -53,27 +53,27 @@ void Releaser::forget_saved(Outbox::Marks& marks) const {
   absl::erase_if(marks, [&](const auto& mark) { return outbox_.is_saved(mark.first, mark.second); });
 }
 
-void Releaser::flush_everything() {
+void Releaser::flush_space(KeySpaceId space) {
   disowned_.clear();
   processes_.clear();
   requests_.forget_proofs();  // one may name pages that its thread has since written under another's right
-  saver_.flush_all();
+  saver_.flush_space(space);
 }
 
-bool Releaser::has_many_disowned() {
+bool Releaser::has_many_disowned(KeySpaceId space) {
   forget_saved(disowned_);
   if (disowned_.size() > kMostDisowned) {
     disowned_.clear();
     many_disowned_ = outbox_.mark();
   }
-  if (many_disowned_ && outbox_.is_all_saved(*many_disowned_)) many_disowned_.reset();
-  return many_disowned_.has_value();
+  return many_disowned_ && !outbox_.is_space_saved(space, *many_disowned_);
 }
 
-void Releaser::release(std::function<void()> done) {
-  if (policy_.strict_saves) flush_everything();
-  if (policy_.strict_saves || has_many_disowned()) return outbox_.when_all_saved(std::move(done));
-  outbox_.when_saved(disowned_, std::move(done));
+void Releaser::release(KeySpaceId space, std::function<void()> done) {
+  if (policy_.strict_saves) flush_space(space);
+  if (policy_.strict_saves || has_many_disowned(space))
+    return outbox_.when_space_saved(space, std::move(done));
+  outbox_.when_saved(outbox_.unsaved_in(space, disowned_), std::move(done));
 }
 
 void Releaser::flush_caller(const SyncCall& call, const Lock& lock, Outbox::Marks& awaited) {
@@ -91,12 +91,14 @@ void Releaser::flush_caller(const SyncCall& call, const Lock& lock, Outbox::Mark
 }
 
 Saving Releaser::release(const SyncCall& call, const Lock& lock, std::function<void()> done) {
-  if (policy_.strict_saves) flush_everything();
-  const bool awaits_all = policy_.strict_saves ? !outbox_.all_saved() : has_many_disowned();
-  Outbox::Marks awaited = disowned_;
+  if (policy_.strict_saves) flush_space(call.space);
+  const bool awaits_all = policy_.strict_saves ? !outbox_.is_space_saved(call.space, outbox_.present_ticket())
+                                               : has_many_disowned(call.space);
+  Outbox::Marks awaited = outbox_.unsaved_in(call.space, disowned_);
   if (!policy_.strict_saves) flush_caller(call, lock, awaited);
   if (!awaits_all && awaited.empty()) return Saving::None;
-  awaits_all ? outbox_.when_all_saved(std::move(done)) : outbox_.when_saved(awaited, std::move(done));
+  awaits_all ? outbox_.when_space_saved(call.space, std::move(done))
+             : outbox_.when_saved(awaited, std::move(done));
   // A crash would give this lock back too, so nobody can tell that the call overtook the process's pages.
   const bool unlocks = !policy_.strict_saves && lock != Lock() && call.undone;
   return unlocks ? Saving::Alongside : Saving::First;

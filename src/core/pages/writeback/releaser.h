@@ -8,9 +8,9 @@
 
 namespace keyspan::pages {
 
-// What is given back when a process synchronizes. With strict saves that is every write right of the node.
-// Otherwise it is the pages that the process has written, except private runs, and the rights that it has not
-// used. Either way, so are the copies that another node is about to need.
+// What is given back when a process synchronizes. With strict saves that is every write right of its key
+// space. Otherwise it is the pages that the process has written, except private runs, and the rights that it
+// has not used. Either way, so are the copies that another node is about to need.
 class Releaser {
  public:
   Releaser(const PagePolicy& policy, Holdings& holdings, Saver& saver, Outbox& outbox, Requests& requests,
@@ -33,8 +33,8 @@ class Releaser {
   // Unless the result is None, `done` runs once the pages are saved. `lock` is what the call gives back.
   Saving release(const SyncCall& call, const Lock& lock, std::function<void()> done);
 
-  // The same for what every release waits for, whoever makes it. `done` always runs.
-  void release(std::function<void()> done);
+  // The same for what every release in the space waits for. `done` always runs.
+  void release(KeySpaceId space, std::function<void()> done);
 
   // Starts what the next release would wait for, but for the pages that are about to be used again.
   void start_saving(uint32_t process, const Footprint& needed);
@@ -64,8 +64,8 @@ class Releaser {
     Outbox::Marks unsaved;
   };
 
-  void flush_everything();
-  bool has_many_disowned();
+  void flush_space(KeySpaceId space);
+  bool has_many_disowned(KeySpaceId space);
   void flush_caller(const SyncCall& call, const Lock& lock, Outbox::Marks& awaited);
   void forget_saved(Outbox::Marks& marks) const;
   Footprint flush_writes(Process& process, const Lock& lock);

@@ -79,9 +79,15 @@ void Saver::pay(Holding& holding, Time now) {
 
 void Saver::flush(const Holding& holding, const PageSet& pages) {
   const Time now = clock_.now();
-  auto [write_back, added] = write_backs_.try_emplace(holding.id);
-  if (added) write_back->second = {.ticket = outbox_.open_ticket(holding.id), .since = now};
-  write_back->second.save |= pages;
+  const auto [entry, added] = write_backs_.try_emplace(holding.id);
+  WriteBack& write_back = entry->second;
+  if (added) write_back = {.ticket = outbox_.open_ticket(holding), .since = now};
+  if (write_back.met_busy && !write_back.next_ticket) {
+    write_back.next_ticket = outbox_.open_ticket(holding);
+    write_back.earlier = write_back.save | write_back.withdrawn;
+  }
+  write_back.save |= pages;
+  write_back.retry = now;
   write_backs_due_ = std::min(write_backs_due_, now);
 }
 
@@ -104,8 +110,13 @@ void Saver::withdraw(const Holding& holding, const PageSet& pages) {
 }
 
 // The others are still in the write-backs that the last call began.
+void Saver::flush_space(KeySpaceId space) {
+  for (const ExtentId& extent : holdings_.take_new_risks(space))
+    withdraw(*holdings_.find(extent), PageSet::all());
+}
+
 void Saver::flush_all() {
-  for (const ExtentId& extent : holdings_.take_new_risks()) withdraw(*holdings_.find(extent), PageSet::all());
+  for (const ExtentId& extent : holdings_.at_risk()) withdraw(*holdings_.find(extent), PageSet::all());
 }
 
 PageSet Saver::let_go(const Holding& holding, const PageSet& wanted) {
@@ -138,7 +149,11 @@ PageSet Saver::keep_private(Holding& holding, const PageSet& pages, unsigned tim
 
 // Returns the work done, in pages.
 uint64_t Saver::do_write_back(Holding& holding, Time now) {
-  const WriteBack& write_back = write_backs_.at(holding.id);
+  WriteBack& write_back = write_backs_.at(holding.id);
+  if (now < write_back.retry) {
+    write_backs_due_ = std::min(write_backs_due_, write_back.retry);
+    return 0;
+  }
   PageSet drop;
   DwellTimes::Verdict verdict;
   if (holdings_.attached(holding.id.segment) == nullptr) {
@@ -151,20 +166,30 @@ uint64_t Saver::do_write_back(Holding& holding, Time now) {
   drop |= write_back.drop - verdict.kept - (holding.writable - save) - holding.asked();
   const ExtentId id = holding.id;
   const bool finished = (verdict.kept | write_back.withdrawn).none();
-  const Busy busy = give_back(holding, save, drop);
-  // The quiet watch comes back to the lasting ones.
-  if (busy.pages != busy.lasting) {
-    write_backs_due_ = std::min(write_backs_due_, now + busy.retry);
+  const bool awaited = outbox_.is_awaited(holding, write_back.ticket);
+  const Busy busy =
+      give_back(holding, save, drop, awaited ? Leaving::Reason::Released : Leaving::Reason::Chosen);
+  if (busy.pages.any()) {
+    write_back.met_busy = true;
+    write_back.retry = std::min(verdict.retry, now + busy.retry);
+    write_backs_due_ = std::min(write_backs_due_, write_back.retry);
   } else if (finished) {
     end_write_back(id);
   }
   return (save | drop).count();
 }
 
+void Saver::advance_ticket(const ExtentId& extent, WriteBack& write_back) {
+  if (const std::optional<Outbox::Ticket> next = std::exchange(write_back.next_ticket, std::nullopt))
+    outbox_.close_ticket(extent, std::exchange(write_back.ticket, *next));
+}
+
 void Saver::end_write_back(const ExtentId& extent) {
   holdings_.recheck(extent);
-  if (auto write_back = write_backs_.extract(extent))
+  if (auto write_back = write_backs_.extract(extent)) {
+    advance_ticket(extent, write_back.mapped());
     outbox_.close_ticket(extent, write_back.mapped().ticket);
+  }
 }
 
 Busy Saver::give_back(Holding& holding, const PageSet& save, const PageSet& drop, Leaving::Reason reason) {
@@ -215,6 +240,8 @@ void Saver::settle_accounts(const Holding& holding) {
     write_back->second.save &= holding.writable;
     write_back->second.drop &= holding.held;
     write_back->second.withdrawn &= holding.asked_to_write;
+    write_back->second.earlier &= write_back->second.save | write_back->second.withdrawn;
+    if (write_back->second.earlier.none()) advance_ticket(holding.id, write_back->second);
     if ((holding.held | write_back->second.withdrawn).none()) end_write_back(holding.id);
   }
 }

@@ -33,7 +33,8 @@ class Saver {
   // Flushes those of the pages that are writable, and takes back the guesses to write the others.
   void withdraw(const Holding& holding, const PageSet& pages);
 
-  // Withdraws every write right.
+  // These two withdraw every write right.
+  void flush_space(KeySpaceId space);
   void flush_all();
 
   // Drops read copies at once, in use or not. The holding must have a request open.
@@ -79,10 +80,18 @@ class Saver {
     bool released = false;
     Outbox::Ticket ticket = 0;
     Time since;
+    bool met_busy = false;
+    Time retry;
+
+    // Pages that are added behind busy ones get a ticket of their own. It takes over once the `earlier` pages
+    // have left, so transfers that follow each other through an extent keep nobody waiting for ever.
+    std::optional<Outbox::Ticket> next_ticket;
+    PageSet earlier;
   };
 
   void pay(Holding& holding, Time now);
   uint64_t do_write_back(Holding& holding, Time now);
+  void advance_ticket(const ExtentId& extent, WriteBack& write_back);
   void end_write_back(const ExtentId& extent);
   void check_quiet(Time now);
   void do_write_backs(Time now);

@@ -215,7 +215,8 @@ class Table final : public Machine {
 
   Segment make_segment(const Call& call, const StepContext& context) {
     const uint64_t id = storage_id(birth_.shard, birth_.epoch, ++segments_made_);
-    return Segment({id, size_asked(call), context.step.map_version, call.subject.credentials.uid},
+    const Credentials& creator = call.subject.credentials;
+    return Segment({id, size_asked(call), context.step.map_version, creator.uid, creator.space},
                    call.subject.pid);
   }
 

@@ -8,11 +8,11 @@
 #include <vector>
 
 #include "base/fields.h"
+#include "model/ids.h"
 
 namespace keyspan::sysv {
 
-// Counted up and never reused, so a name that is removed and made again is another space.
-using KeySpaceId = uint64_t;
+using keyspan::KeySpaceId;
 
 // It always exists, has no owner, and lets anyone in.
 inline constexpr KeySpaceId kDefaultSpace = 0;

@@ -210,6 +210,7 @@ void Spaces::apply(Entry& entry, const uffd_msg& event) {
       entry.children.push_back(next_id());
       publish(insert(space.fork(entry.children.back(), Userfault(os::Fd(event.arg.fork.ufd))),
                      {.pid = entry.owner.pid}, {entry.maker.uid}));
+      entries_.at(entry.children.back()).key_space = entry.key_space;
       break;
     case UFFD_EVENT_UNMAP:
       space.on_event({event.arg.remove.start, event.arg.remove.end});
@@ -327,9 +328,9 @@ void Spaces::answer_when_settled(AddressSpaceId id, Bell bell) {
     if (std::exchange(found->second.rings[page], 0) > 1) return answer_when_settled(id, bell);
     found->second.space->answer(page);
   };
-  wiring_.server->when_settled([this, bell, answer] {
-    if (bell == Bell::Release) return wiring_.cache->release(answer);
-    if (bell == Bell::Save) return wiring_.cache->save_writes(answer);
+  wiring_.server->when_settled([this, bell, answer, key_space = entry->second.key_space] {
+    if (bell == Bell::Release) return wiring_.cache->release(key_space, answer);
+    if (bell == Bell::Save) return wiring_.cache->save_writes(key_space, answer);
     answer();
   });
 }

@@ -65,15 +65,6 @@ Activity activity_of(Space& space, pid_t thread) {
   return activity;
 }
 
-// Without the flag, a file system's server could hold this up.
-bool is_storage(pid_t thread, int descriptor) {
-  const os::Fd link = os::open_proc(thread, "fd");
-  struct statx status{};
-  return statx(link.get(), std::to_string(descriptor).c_str(), AT_STATX_DONT_SYNC, STATX_TYPE, &status) ==
-             0 &&
-         (S_ISREG(status.stx_mode) || S_ISBLK(status.stx_mode));
-}
-
 std::optional<uint64_t> turns_of(pid_t thread) {
   const std::vector<std::string> fields = proc_fields(thread, "schedstat");
   uint64_t turns = 0;

@@ -23,9 +23,6 @@ struct Activity {
 // The kernel makes this wait for an exec, so a thread that cannot be looked at just now counts as running.
 Activity activity_of(Space& space, pid_t thread);
 
-// Whether a descriptor of the thread is of a file or disk.
-bool is_storage(pid_t thread, int descriptor);
-
 // How many times the thread has been given a processor.
 std::optional<uint64_t> turns_of(pid_t thread);
 

@@ -1,14 +1,14 @@
 #include "pager/io_holds/io_holds.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
-#include <sys/syscall.h>
 
 #include <bit>
 #include <ranges>
+#include <set>
 
 #include "os/proc.h"
-#include "pager/address_spaces/threads.h"
 
 namespace keyspan::pager {
 namespace {
@@ -19,18 +19,14 @@ using pages::PageRange;
 using pages::PageSet;
 using pages::SegmentId;
 
-// A release waits for every reference to a page, but cannot outwait a pin that lasts as long as the program
-// likes: that of registered memory, or of a transfer into the page. Such a page is still being written.
-constexpr Duration kLongestBriefPin = 1s;
-constexpr Duration kBetweenLooksForSenders = 50ms;
-
 constexpr Duration kRetryForLook = 2ms;
 constexpr Duration kBetweenDrains = 1ms;
 constexpr Duration kFirstHoldBack = 250ms;
 constexpr Duration kFirstReport = 2s;
 constexpr Duration kBetweenReports = 1min;
+constexpr size_t kMostNamed = 8;
 
-Duration retry_after(Duration waited) { return std::clamp<Duration>(waited / 8, 50us, 20ms); }
+Duration retry_after(Duration waited) { return std::clamp<Duration>(waited / 8, 50us, 100ms); }
 
 template <class Visit>
 void for_each_page(const PageSet& pages, Visit visit) {
@@ -49,11 +45,11 @@ auto IoHolds::waits_in(SegmentId segment, PageRange range) const {
                                waits_.lower_bound({segment, range.end()}));
 }
 
-// Transfers that overlap could keep a page held for ever, so writes to a recalled page wait. But the
+// Transfers that overlap could keep a page held for ever, so writes to a wanted page wait. But the
 // program may have to write before it lets go. So they wait and go on in turns, each as long as all before
 // it.
 bool IoHolds::is_held_back(const Wait& wait, Time now) {
-  return wait.recalled <= now && std::bit_width<uint64_t>((now - wait.recalled) / kFirstHoldBack) % 2 == 0;
+  return wait.wanted <= now && std::bit_width<uint64_t>((now - wait.wanted) / kFirstHoldBack) % 2 == 0;
 }
 
 bool IoHolds::holds_back(SegmentId segment, PageRange range, pages::Access access) const {
@@ -179,51 +175,13 @@ pages::Busy IoHolds::note(const Leaving& leaving, const Found& found) {
   for_each_page(found.busy, [&](unsigned place) {
     const PageKey key{leaving.segment, leaving.first + place};
     Wait& wait = waits_.try_emplace(key, Wait{now}).first->second;
-    if (leaving.reason == Leaving::Reason::Recalled) wait.recalled = std::min(wait.recalled, now);
-    const bool held_for_io = found.held_for_io.has(place);
-    wait.lasting = held_for_io && (wait.lasting || is_lasting(key, wait));
-    if (wait.lasting) busy.lasting |= PageSet::of(place);
-    const Duration waited = now - (wait.recalled == kNever ? wait.since : wait.recalled);
+    if (leaving.reason != Leaving::Reason::Chosen) wait.wanted = std::min(wait.wanted, now);
+    wait.recalled |= leaving.reason == Leaving::Reason::Recalled;
+    const Duration waited = now - (wait.wanted == kNever ? wait.since : wait.wanted);
     busy.retry = std::min(busy.retry, retry_after(waited));
-    if (!held_for_io) start_drain(waited);
+    if (!found.held_for_io.has(place)) start_drain(waited);
   });
   return busy;
-}
-
-// A pin does not say which way its data goes, but a thread that waits for a write of its own does.
-bool IoHolds::is_lasting(const PageKey& key, Wait& wait) {
-  const Time now = wiring_.now();
-  if (now - wait.since < kBetweenLooksForSenders) return false;
-  Senders& senders = senders_[key.first];
-  if (now >= senders.next_look) senders = {pages_being_sent(key.first), now + kBetweenLooksForSenders};
-  const auto has_page = [&](PageRange range) { return key.second - range.first < range.count; };
-  if (std::ranges::any_of(senders.pages, has_page)) wait.sent = now;
-  return now - std::max(wait.since, wait.sent) >= kLongestBriefPin;
-}
-
-// A list of buffers is not read, and so stands for every page.
-std::vector<PageRange> IoHolds::pages_being_sent(SegmentId segment) {
-  std::vector<PageRange> sent;
-  for (Space* space : segments_.users(segment)) {
-    for (const pid_t thread : os::threads_of(spaces_.owner(space->id()).host_pid)) {
-      const Activity activity = activity_of(*space, thread);
-      const bool listed =
-          activity.call == SYS_writev || activity.call == SYS_pwritev || activity.call == SYS_pwritev2;
-      if (!listed && activity.call != SYS_write && activity.call != SYS_pwrite64) continue;
-      const auto descriptor = static_cast<int>(activity.arguments[0]);
-      if (!is_storage(thread, descriptor)) continue;
-      if (listed && os::is_direct(thread, descriptor)) return {{0, UINT64_MAX}};
-      if (listed) continue;
-      const uint64_t start = activity.arguments[1];
-      space->layout().for_each(segment, [&](const Mapping& mapping) {
-        const uint64_t from = std::max(start, mapping.start);
-        const uint64_t to = std::min(start + activity.arguments[2], mapping.end);
-        if (from < to)
-          sent.push_back({mapping.page_at(from), mapping.page_at(to - 1) + 1 - mapping.page_at(from)});
-      });
-    }
-  }
-  return sent;
 }
 
 // A drain disturbs every core, so a reference that outlasts one is given ever longer to go by itself.
@@ -240,7 +198,6 @@ void IoHolds::on_dropped(SegmentId segment, PageRange range, const Folios& folio
 
 void IoHolds::forget(SegmentId segment) {
   stashes_.erase(segment);
-  senders_.erase(segment);
   waits_.erase(waits_.lower_bound({segment, 0}), waits_.upper_bound({segment, UINT64_MAX}));
 }
 
@@ -262,12 +219,9 @@ void IoHolds::sweep() {
   const Time now = wiring_.now();
   absl::erase_if(reported_, [&](const auto& entry) { return entry.second < now - kBetweenReports; });
   for (const auto& [key, wait] : waits_) {
-    if (reported_.contains(key.first)) continue;
-    if (wait.recalled < now - kFirstReport) {
-      report(key.first, fmt::format("another machine waits for page {}, which is pinned", key.second));
-    } else if (wait.recalled == kNever && wait.since < now - kFirstReport && !wait.lasting) {
-      report(key.first, fmt::format("releases wait for page {}, which is pinned", key.second));
-    }
+    if (wait.wanted > now - kFirstReport || reported_.contains(key.first)) continue;
+    report(key.first, fmt::format("{} for page {}, which is pinned",
+                                  wait.recalled ? "another machine waits" : "releases wait", key.second));
   }
   for (const auto& [segment, since] : stashes_) {
     if (since < now - kFirstReport && !reported_.contains(segment))
@@ -275,15 +229,33 @@ void IoHolds::sweep() {
   }
 }
 
-// The kernel does not say whose I/O hold it is.
+// The kernel does not say whose I/O hold it is, so this names every process that maps the segment.
+std::string IoHolds::name_users(SegmentId segment) const {
+  std::set<std::pair<int32_t, pid_t>> users;
+  for (const Space* space : segments_.users(segment)) {
+    const Spaces::Owner& owner = spaces_.owner(space->id());
+    users.emplace(owner.pid, owner.host_pid);
+  }
+  if (users.empty()) return "a process that has detached it";
+  std::vector<std::string> names;
+  for (const auto& [pid, host_pid] : users | std::views::take(kMostNamed)) {
+    const std::string command = os::read_proc(host_pid, "comm");
+    names.push_back(host_pid == 0
+                        ? fmt::format("a child of process {}", pid)
+                        : fmt::format("process {} {:?}", pid, command.substr(0, command.size() - 1)));
+  }
+  if (users.size() > kMostNamed) names.push_back(fmt::format("one of {} more", users.size() - kMostNamed));
+  return fmt::to_string(fmt::join(names, " or "));
+}
+
 void IoHolds::report(SegmentId segment, const std::string& what) {
   reported_[segment] = wiring_.now();
   const std::string name =
       segments_.in_use(segment) ? fmt::format("segment {}", segments_.shmid(segment)) : "a detached segment";
   const std::string text = fmt::format(
-      "shared memory, {}: {} on this machine by unfinished direct I/O, a zero-copy send or a driver. "
+      "shared memory, {}: {} on this machine by unfinished direct I/O, a zero-copy send or a driver, for {}. "
       "Memory that stays registered with a device cannot be shared between machines.",
-      name, what);
+      name, what, name_users(segment));
   spdlog::warn("{}", text);
   for (const Space* space : segments_.users(segment)) spaces_.complain(space->id(), text);
 }

@@ -21,7 +21,7 @@ class IoHolds {
   pages::Busy secure(const pages::Leaving& leaving);
 
   // Whether one of the pages must not be mapped with this access yet: it is stashed, or new I/O holds would
-  // keep it from a node that is waiting. That can change with secure(), poll() and time.
+  // keep it from a node or release that waits. That can change with secure(), poll() and time.
   bool holds_back(pages::SegmentId segment, pages::PageRange range, pages::Access access) const;
 
   // The pages as secure() last saw them, by their place in the extent.
@@ -49,15 +49,8 @@ class IoHolds {
   // A page that was busy when it was last asked for.
   struct Wait {
     Time since;
-    Time recalled = kNever;
-    Time sent;  // when a thread was last seen to be writing it out
-    bool lasting = false;
-  };
-
-  // What threads were last seen to be writing from a segment to storage.
-  struct Senders {
-    std::vector<pages::PageRange> pages;
-    Time next_look;
+    Time wanted = kNever;  // by another node or a release
+    bool recalled = false;
   };
 
   struct Found {
@@ -72,9 +65,8 @@ class IoHolds {
   pages::PageSet protect(const pages::Leaving& leaving, const pages::PageSet& pages);
   pages::PageSet unmap(const pages::Leaving& leaving, const pages::PageSet& pages);
   pages::Busy note(const pages::Leaving& leaving, const Found& found);
-  bool is_lasting(const PageKey& key, Wait& wait);
-  std::vector<pages::PageRange> pages_being_sent(pages::SegmentId segment);
   void start_drain(Duration waited);
+  std::string name_users(pages::SegmentId segment) const;
   void report(pages::SegmentId segment, const std::string& what);
 
   Wiring& wiring_;
@@ -85,7 +77,6 @@ class IoHolds {
   absl::btree_map<PageKey, Wait> waits_;
   absl::btree_map<pages::SegmentId, Time> stashes_;  // since when each file has had one
   Time next_put_back_;
-  absl::btree_map<pages::SegmentId, Senders> senders_;
   absl::btree_map<pages::SegmentId, Time> reported_;  // lately
   os::Workers drainer_{wiring_.loop, 1};
   Time last_drain_;  // when it ended; kNever during one
