@@ -21,6 +21,7 @@ inline Probe probe_for{Label::text()};
 
 // Set only by the simulator: says whether the named place takes its unusual branch this time.
 inline bool (*bad_luck)(const char* place) = nullptr;
+inline bool (*shared_bad_luck)(const char* place, int64_t draw) = nullptr;
 
 }  // namespace keyspan
 
@@ -35,3 +36,8 @@ inline bool (*bad_luck)(const char* place) = nullptr;
 
 // True now and then in the simulator, never elsewhere. Guards something legal but unusual.
 #define KS_BAD_LUCK(place) (::keyspan::bad_luck != nullptr && ::keyspan::bad_luck(place))
+
+// The same inside a shard's Step, where every copy must take the same branch.
+#define KS_BAD_LUCK_IN(step, place)         \
+  (::keyspan::shared_bad_luck != nullptr && \
+   ::keyspan::shared_bad_luck(place, (step).moment.time.time_since_epoch().count()))

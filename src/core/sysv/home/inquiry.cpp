@@ -67,8 +67,7 @@ bool Inquiry::end_early(Call& call, const Update& update, const StepContext& con
     return true;
   }
   call.interrupted = update.error;
-  call.arrived = stamp();
-  call.heard = false;
+  call.arrived = stamp();  // an interrupt may carry news too
   return false;
 }
 
@@ -77,7 +76,7 @@ const Inquiry::Hearing* Inquiry::barrier_before(int32_t object, Ticket entered,
   const auto is_suspect = [&](const Witness& witness) { return context.suspects.contains(witness.origin); };
   const auto barrier = std::ranges::find_if(hearings_, [&](const Hearing& hearing) {
     const auto* held = std::get_if<Call>(&hearing.held);
-    return held != nullptr && hearing.is_binding() && held->hearings > 1 && held->entered < entered &&
+    return held != nullptr && hearing.is_binding() && held->has_priority() && held->entered < entered &&
            slot_of(target_of(held->request).id) == slot_of(object) &&
            std::ranges::none_of(hearing.awaited, is_suspect);
   });
@@ -124,9 +123,6 @@ std::vector<Inquiry::Held> Inquiry::release(const StepContext& context) {
       ++hearing;
       continue;
     }
-    // An interrupt is a new arrival, since it may carry news too.
-    if (auto* call = std::get_if<Call>(&hearing->held))
-      call->heard = hearing->is_binding() && call->arrived == hearing->arrived;
     released.push_back(std::move(hearing->held));
     hearing = hearings_.erase(hearing);
   }

@@ -92,6 +92,9 @@ class Inquiry {
 
   Call* find(const Origin& from, CallId call);
   void erase(const Call& call);
+  void visit_calls(CallVisitor visit) const;
+
+  void check_invariants(const StepContext& context) const;
 
   KS_FIELDS(clock_, testimonies_, hearings_)
 
@@ -137,7 +140,7 @@ bool Inquiry::hold_call(Object& object, const RunOrder& order, Call& call, const
   }
   // A call that has overtaken this one may follow from a death that came after the witnesses spoke.
   const Ticket since = std::max(call.arrived, releases(call.request) ? order.last_call : order.last_change);
-  if (call.heard && since == call.arrived) return false;
+  // The witnesses are chosen anew each time, since an older call may have run meanwhile and added one.
   Demand demand;
   if constexpr (Object::kKind == Kind::Set) demand = object.demand(call, context);
   if constexpr (Object::kKind == Kind::Segment) demand = object.demand(call, *this, context);

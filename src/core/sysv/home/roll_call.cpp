@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "base/planted_bug.h"
 #include "base/probe.h"
 
 namespace keyspan::sysv {
@@ -33,6 +34,7 @@ void RollCall::note(Bearing bearing, const Origin& from, Ticket arrived) {
 
 bool RollCall::is_in_doubt(const Call& call, Bearing bearing) const {
   if (bearing < Bearing::Add) return false;
+  if (KS_PLANTED_BUG("late-call") && bearing == Bearing::Change) return false;
   const Marks& heeded = bearing == Bearing::Govern ? all_ : bearing == Bearing::Change ? lined_ : shown_;
   return heeded.may_follow_end_of(call) || (bearing == Bearing::Fill && vacates_.may_follow_end_of(call)) ||
          listings_.may_follow_end_of(call);
@@ -41,18 +43,20 @@ bool RollCall::is_in_doubt(const Call& call, Bearing bearing) const {
 bool RollCall::is_behind(const Call& call, Bearing bearing, const StepContext& context) const {
   if (bearing == Bearing::None) return false;
   for (const Place& place : line_) {
-    if (place.stamp >= call.entered) break;
+    if (place.rank >= call.entered) break;
     if (!place.stands_aside(context) && (bearing >= Bearing::Sleep || place.stops_all)) return true;
   }
   return false;
 }
 
 bool RollCall::hold_call(Call& call, Bearing bearing, Ticket stamp, const StepContext& context) {
-  const bool waits = must_wait(call, bearing, context);
+  const bool waits =
+      must_wait(call, bearing, context) || (bearing >= Bearing::Add && call.alive_at < call.entered &&
+                                            KS_BAD_LUCK_IN(context.step, "sysv: a needless summons"));
   if (waits && bearing >= Bearing::Add) {
     summon(std::move(call), bearing, stamp, context);
   } else if (waits) {
-    line_.push_back({std::move(call), stamp, std::nullopt});
+    line_.push_back({std::move(call), stamp, stamp, std::nullopt});
   }
   return waits;
 }
@@ -62,13 +66,18 @@ void RollCall::summon(Call call, Bearing bearing, Ticket stamp, const StepContex
   const OfferId summons{context.step.map_version, stamp};
   context.step.notify_early(call.from, encode_notice({call.id, Summons{summons}}));
   const bool was_listed_over = listings_.may_follow_end_of(call);
-  line_.push_back({std::move(call), stamp, summons, bearing == Bearing::Govern, was_listed_over});
+  // The calls that its hearing barred must not run now, or it would need another hearing, and then a summons.
+  const Ticket rank = call.has_priority() ? call.entered : stamp;
+  const auto ahead =
+      std::find_if(line_.rbegin(), line_.rend(), [&](const Place& place) { return place.rank < rank; });
+  line_.insert(ahead.base(),
+               {std::move(call), stamp, rank, summons, bearing == Bearing::Govern, was_listed_over});
 }
 
 bool RollCall::hold_interrupt(const Origin& from, const Update& interrupt, Ticket stamp,
                               const StepContext& context) {
   if (front(context) == line_.end()) return false;
-  line_.push_back({Inquiry::HeldCommand{from, interrupt, stamp}, stamp, std::nullopt});
+  line_.push_back({Inquiry::HeldCommand{from, interrupt, stamp}, stamp, stamp, std::nullopt});
   return true;
 }
 
@@ -116,7 +125,7 @@ bool RollCall::stops_listings(const StepContext& context) const {
   });
 }
 
-void RollCall::visit_calls(const StepContext& context, absl::FunctionRef<void(const Call&)> visit) const {
+void RollCall::visit_calls(const StepContext& context, CallVisitor visit) const {
   for (const Place& place : line_) {
     if (const auto* call = std::get_if<Call>(&place.held); call != nullptr && !place.stands_aside(context))
       visit(*call);

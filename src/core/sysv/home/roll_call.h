@@ -35,6 +35,7 @@ class RollCall {
   struct Place {
     std::variant<Call, Inquiry::HeldCommand> held;
     Ticket stamp = 0;
+    Ticket rank = 0;                 // orders the line; what entered later than this is behind it
     std::optional<OfferId> summons;  // until it is answered
     bool stops_all = false;          // nothing may pass it
     bool stops_listings = false;
@@ -43,7 +44,7 @@ class RollCall {
     bool stands_aside(const StepContext& context) const {
       return summons && context.suspects.contains(from());
     }
-    KS_FIELDS(held, stamp, summons, stops_all, stops_listings)
+    KS_FIELDS(held, stamp, rank, summons, stops_all, stops_listings)
   };
 
   // Something that arrived then is running.
@@ -72,12 +73,15 @@ class RollCall {
   // Takes the first in line, if it need wait no longer.
   std::optional<Place> release(absl::FunctionRef<bool(const Call&)> is_held_up, const StepContext& context);
 
+  // Whether release() would give something, which it must not between steps.
+  bool is_stalled(absl::FunctionRef<bool(const Call&)> is_held_up, const StepContext& context) const;
+
   // Whether a call that one listing has overtaken is being summoned. The next must wait, or a stream of them
   // would stop all changes.
   bool stops_listings(const StepContext& context) const;
 
   // Those that the next call would stand behind.
-  void visit_calls(const StepContext& context, absl::FunctionRef<void(const Call&)> visit) const;
+  void visit_calls(const StepContext& context, CallVisitor visit) const;
 
   // The object has been removed. Returns the look-ups of its key, and fails the rest.
   std::vector<Call> dismiss(const StepContext& context) const;

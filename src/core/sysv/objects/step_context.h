@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <cerrno>
 
@@ -24,16 +25,19 @@ struct Load {
 struct Call : Invoke {
   Origin from;
   Ticket arrived = 0;  // see Inquiry
-  bool heard = false;  // it has waited for every witness that it needs
   uint8_t hearings = 0;
   Ticket entered = 0;   // its first `arrived`
   Ticket alive_at = 0;  // its thread was seen after this arrival; see RollCall
   bool woken = false;   // a send that has slept
   Load ever_offered;    // see MessageQueue::note_room
 
-  KS_FIELDS(static_cast<Invoke&>(*this), from, arrived, heard, hearings, entered, alive_at, woken,
-            ever_offered)
+  // Others have spoilt a hearing of it, so later calls must wait.
+  bool has_priority() const { return hearings > 1; }
+
+  KS_FIELDS(static_cast<Invoke&>(*this), from, arrived, hearings, entered, alive_at, woken, ever_offered)
 };
+
+using CallVisitor = absl::FunctionRef<void(const Call&)>;
 
 // For a call that was still waiting to run when its object was removed.
 inline int64_t removal_error(const Call& call) { return call.woken ? -EIDRM : -EINVAL; }
