@@ -1,5 +1,7 @@
 #include "sim/agent.h"
 
+#include "base/check.h"
+
 namespace keyspan::sim {
 namespace {
 
@@ -63,6 +65,7 @@ void Agent::take_turn() {
     action();
   }
   worked |= node_->poll();
+  if (checks_every_step) node_->cache().check_invariants();
 
   const Instant next = inbox_.empty() ? hardware_.clock.instant_of(node_->next_deadline()) : sim_.now();
   idle_turns_ = worked || next > sim_.now() ? 0 : idle_turns_ + 1;

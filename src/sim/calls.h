@@ -27,6 +27,9 @@ sysv::Request operate(int32_t id, const Ops& ops);
 sysv::Request operate(int32_t id, sysv::SemOp only);
 sysv::Request get_value(int32_t id, int number);
 sysv::Request set_value(int32_t id, int number, int value);
+inline sysv::Request count_sleepers(int32_t id, int number, bool for_zero) {
+  return sysv::Control{sysv::Kind::Set, id, for_zero ? GETZCNT : GETNCNT, number};
+}
 sysv::Request send(int32_t id, int64_t type, const std::string& text, int flags = 0);
 sysv::Request receive(int32_t id, int64_t type, int flags = 0);
 sysv::Request set_queue_bytes(int32_t id, uint64_t bytes);

@@ -1,5 +1,6 @@
 // Workers use one set in the three ways that have short cuts: a plain lock, a pool of equal units, and waits
-// for a count of readers to reach zero.
+// for a count of readers to reach zero. In some runs they also count the sleepers, which closes those short
+// cuts.
 
 #include <set>
 
@@ -17,7 +18,8 @@ class HandoverWorkload final : public Workload {
  public:
   HandoverWorkload(Cluster& cluster, const Tempo& tempo)
       : Workload(cluster, tempo, cluster.sim().random().between(2, 8)),
-        curiosity_(random_.one_of({0, 2, 20})) {}
+        curiosity_(random_.one_of({0, 2, 20})),
+        counting_(random_.one_of({0, 0, 5, 30})) {}
 
   Task set_up(Process& process) override {
     id_ = static_cast<int32_t>(
@@ -31,6 +33,8 @@ class HandoverWorkload final : public Workload {
       const int choice = random_.below(12);
       if (random_.percent(curiosity_)) {
         co_await look(process);
+      } else if (random_.percent(counting_)) {
+        co_await count(process);
       } else if (choice < 5) {
         co_await lock(process);
       } else if (choice < 8) {
@@ -62,6 +66,35 @@ class HandoverWorkload final : public Workload {
     int possible = 0;
   };
 
+  // The calls that may sleep at one semaphore.
+  struct Waits {
+    std::set<const Process*> open;
+    int64_t begun = 0;
+  };
+
+  Pending<sysv::Result> wait(Process& process, sysv::SemOp only, Interruption limit) {
+    return Pending<sysv::Result>([=, this, &process](const auto& done) {
+      Waits& waits = waits_[only.number];
+      waits.open.insert(&process);
+      ++waits.begun;
+      process.call(operate(id_, only), limit).then([&waits, &process, done](sysv::Result result) {
+        waits.open.erase(&process);
+        done(std::move(result));
+      });
+    });
+  }
+
+  Task count(Process& process) {
+    const int number = random_.below(kCount);
+    const Waits& waits = waits_[number];
+    const int64_t ended = waits.begun - std::ranges::count_if(waits.open, &Process::alive);
+    const sysv::Result result = co_await process.call(count_sleepers(id_, number, number == kReaders));
+    if (result.value < 0) co_return unexpected(process, "hand-overs: a count", result);
+    sim_.require(result.value <= waits.begun - ended,
+                 "hand-overs: {} counted {} sleepers at semaphore {}, where at most {} lived", process.name(),
+                 result.value, number, waits.begun - ended);
+  }
+
   Task change(Process& process, sysv::SemOp only) {
     const sysv::Result result = co_await process.call(operate(id_, only));
     if (result.value != 0) unexpected(process, "hand-overs: a semop", result);
@@ -82,7 +115,7 @@ class HandoverWorkload final : public Workload {
     const Interruption limit = impatience(EAGAIN);
     contenders_.insert(&process);
     const sysv::Result taken =
-        co_await process.call(operate(id_, op(kLock, -1, SEM_UNDO | (tries ? IPC_NOWAIT : 0))), limit);
+        co_await wait(process, op(kLock, -1, SEM_UNDO | (tries ? IPC_NOWAIT : 0)), limit);
     if (taken.value == 0) {
       const Process* last = std::exchange(owner_, &process);
       sim_.require(last == nullptr || !last->can_act(), "hand-overs: {} got a lock that is held",
@@ -112,7 +145,7 @@ class HandoverWorkload final : public Workload {
     const int units = random_.percent(90) ? 1 : 2;
     const Interruption limit{random_.spread(10ms, 3s), EAGAIN};
     taken_.possible += units;
-    const sysv::Result result = co_await process.call(operate(id_, op(kPool, -units)), limit);
+    const sysv::Result result = co_await wait(process, op(kPool, -units), limit);
     if (result.value == 0) {
       taken_.certain += units;
       sim_.require(taken_.certain <= posted_.possible, "hand-overs: a unit was taken twice");
@@ -134,7 +167,7 @@ class HandoverWorkload final : public Workload {
   Task await_readers(Process& process) {
     const Instant began = sim_.now();
     const Interruption limit = impatience(EINTR);
-    const sysv::Result result = co_await process.call(operate(id_, op(kReaders, 0)), limit);
+    const sysv::Result result = co_await wait(process, op(kReaders, 0), limit);
     if (result.value != 0 && result.value != -limit.error) unexpected(process, "hand-overs: a wait", result);
     const auto stayed = [&](const auto& reader) { return reader.second < began && reader.first->can_act(); };
     sim_.require(result.value != 0 || std::ranges::none_of(readers_, stayed),
@@ -157,6 +190,8 @@ class HandoverWorkload final : public Workload {
   }
 
   const int curiosity_;  // percent of calls
+  const int counting_;
+  std::array<Waits, kCount> waits_;
   int32_t id_ = 0;
   const Process* owner_ = nullptr;
   std::set<const Process*> contenders_;

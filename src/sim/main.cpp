@@ -4,6 +4,7 @@
 #include <csignal>
 #include <cstdio>
 
+#include "base/planted_bug.h"
 #include "sim/campaign.h"
 
 namespace keyspan::sim {
@@ -24,7 +25,7 @@ std::vector<Scenario> find_kinds(const std::string& name) {
   std::vector<Scenario> kinds;
   for (const auto group : {sleeper_scenarios, failover_scenarios, lease_scenarios, council_scenarios,
                            page_scenarios, creation_scenarios, crowd_scenarios, cut_scenarios, hop_scenarios,
-                           semaphore_scenarios, sweep_scenarios, working_set_scenarios}) {
+                           hearing_scenarios, semaphore_scenarios, sweep_scenarios, working_set_scenarios}) {
     std::ranges::copy(group(), std::back_inserter(kinds));
   }
   std::erase_if(kinds, [&](const Scenario& kind) { return name != "all" && name != kind.name; });
@@ -62,6 +63,8 @@ int run(int argc, char** argv) {
       ->needs(seeds);
   app.add_flag("--probes", campaign.show_probes, "Show how often each rare path ran")->needs(seeds);
   app.add_flag("--twice", campaign.twice, "Check that each seed replays exactly")->needs(seeds);
+  app.add_option("--plant", planted_bug, "Switch on a deliberate bug, which some seeds should catch")
+      ->check(CLI::IsMember({KEYSPAN_PLANTED_BUGS}));
   auto* named = app.add_option("--scenario", scenario, "A named race, 'all' of them, or 'random'");
   app.add_flag("--list", list, "Name the scenarios");
   auto* sized = app.add_option("--nodes", fleet.nodes, "Measure traffic on a cluster of this size")

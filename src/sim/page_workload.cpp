@@ -1,8 +1,8 @@
 // Workers load and store words of one segment. Every load gives the latest store, or SIGBUS. SIGBUS needs a
 // cause: a node that was expelled while it was writing, and has not come back with its memory. With strict
-// saves it must have tried to write that very page since its last release, unless the page held no data.
-// Without, it must have tried at some time, or taken the page's lock, unless the page held no other node's
-// data, or was passing from writer to writer.
+// saves it must have tried to write that very page since its last release, or been bound to, unless the page
+// held no data. Without, it must have tried at some time, or taken the page's lock, unless the page held no
+// other node's data, or was passing from writer to writer.
 
 #include <cstring>
 #include <map>
@@ -10,6 +10,7 @@
 
 #include "base/probe.h"
 #include "pages/testing/test_executions.h"
+#include "sim/crash_rehearsal.h"
 #include "sim/workload.h"
 #include "sim/write_ahead.h"
 
@@ -70,7 +71,9 @@ class PageWorkload final : public Workload {
         co_await count(process, attached.segment, next, writes && random_.percent(50));
         co_await process.sleep(random_.spread(10us, pause));
       }
-      if (writes && random_.percent(10)) co_await publish(process, operate(set_, op(0, 1, SEM_UNDO)));
+      if (writes && random_.percent(10)) co_await write_rows(process, attached.segment);
+      if (writes && random_.percent(10))
+        co_await publish(process, attached.segment, operate(set_, op(0, 1, SEM_UNDO)));
       if (writes && random_.percent(iterating_)) co_await iterate(process, attached.segment, seat);
     }
   }
@@ -135,7 +138,11 @@ class PageWorkload final : public Workload {
   void begin_access(const Process& process, PageIndex page, Access access) {
     Writer& writer = writers_[&process];
     writer.bound.begin(page, access, sim_.now(), writer.at_risk);
-    if (access == Access::Read) return;
+    if (access == Access::Write) try_write(process, page);
+  }
+
+  void try_write(const Process& process, PageIndex page) {
+    Writer& writer = writers_[&process];
     writer.last_write = sim_.now();
     writer.trying = true;
     writer.pages[page] = Instant::max();
@@ -199,8 +206,43 @@ class PageWorkload final : public Workload {
     sim_.trace(Verbosity::Calls, "{} stores {} in page {}", process.name(), words[i], page);
   }
 
+  // A loop whose code proves, at each fault, which pages it has yet to write.
+  Task write_rows(Process& process, SegmentInfo segment) {
+    const uint64_t width = random_.between(1, random_.percent(5) ? 40 : 5);
+    const uint64_t stride = width + random_.between(1, 20);
+    std::vector<pages::PageRange> rows;
+    PageIndex first = random_.below(page_count_);
+    for (int left = random_.between(1, 3); left > 0 && first < page_count_; --left, first += stride) {
+      rows.push_back({first, std::min(width, page_count_ - first)});
+      for (PageIndex page = first; page < rows.back().end(); ++page) try_write(process, page);
+    }
+    while (!rows.empty()) {
+      process.set_bound_writes(rows);
+      co_await touch(process, segment, rows.front().first++, Access::Write);
+      if (--rows.front().count == 0) rows.erase(rows.begin());
+    }
+    process.set_bound_writes({});
+    check_risk(process.programs(), segment);
+  }
+
+  // Real crashes are too rare to meet most mistakes, so one is rehearsed wherever a mistake would show.
+  void check_risk(const Programs& programs, const SegmentInfo& segment) const {
+    if (!cluster_.map().settings.pages.strict_saves || has_lost_shards()) return;
+    const Origin origin{programs.incarnation(), programs.agent().id()};
+    for (const PageIndex page : rehearse_crash(cluster_, origin, segment)) {
+      const auto is_writing = [&](const auto& entry) {
+        return &entry.first->programs() == &programs && entry.second.pages.contains(page);
+      };
+      sim_.require(!holds_data(page) || std::ranges::any_of(writers_, is_writing),
+                   "pages: a crash of node{} would lose page {}, which it is not writing",
+                   programs.agent().machine(), page);
+    }
+  }
+
+  bool has_lost_shards() const { return cluster_.audit().pages_lost() || cluster_.audit().objects_lost(); }
+
   void check_loss(const Process& process, PageIndex page, Instant began) const {
-    if (cluster_.audit().pages_lost() || cluster_.audit().objects_lost()) return;
+    if (has_lost_shards()) return;
     bool has_cause = began < last_return_;
     bool was_touched = has_cause;
     for (const auto& [other, writer] : writers_) {
@@ -227,7 +269,7 @@ class PageWorkload final : public Workload {
   }
 
   // A releasing call. What the process wrote before it is then safe, or with strict saves, what its node did.
-  Task publish(Process& process, sysv::Request request) {
+  Task publish(Process& process, SegmentInfo segment, sysv::Request request) {
     Writer& writer = writers_[&process];
     writer.bound.release();
     const Instant began = sim_.now();
@@ -240,6 +282,7 @@ class PageWorkload final : public Workload {
       if (policy.strict_saves && &other->programs() == &process.programs())
         std::erase_if(neighbour.pages, [&](const auto& entry) { return entry.second < began; });
     }
+    check_risk(process.programs(), segment);
   }
 
   // The steps of a stencil whose slabs share their end pages, each with an update under a lock. Nothing keeps
@@ -251,7 +294,7 @@ class PageWorkload final : public Workload {
       for (PageIndex page = first - std::min<PageIndex>(first, 2);
            page < first + slab + 3 && page < page_count_; ++page)
         co_await touch(process, segment, page, page - first <= slab ? Access::Write : Access::Read);
-      co_await publish(process, operate(set_, op(0, 1, SEM_UNDO)));
+      co_await publish(process, segment, operate(set_, op(0, 1, SEM_UNDO)));
       const Ops lock{op(1, 0), op(1, 1, SEM_UNDO)};
       lockers_.insert(&process);
       const sysv::Result locked = co_await process.call(operate(set_, lock));
@@ -260,7 +303,7 @@ class PageWorkload final : public Workload {
         guarded_.insert(page);
         co_await touch(process, segment, page, Access::Write);
       }
-      co_await publish(process, operate(set_, op(1, -1, SEM_UNDO)));
+      co_await publish(process, segment, operate(set_, op(1, -1, SEM_UNDO)));
       co_await process.sleep(random_.spread(10us, 3ms));
     }
   }

@@ -42,6 +42,10 @@ class Process final : sysv::Waiter {
   Pending<Outcome> execute(const SegmentInfo& segment, pages::PageIndex page,
                            pages::RemoteExecution execution);
 
+  // What its code would prove at a fault: it writes these pages of the segment before its next call.
+  void set_bound_writes(std::vector<pages::PageRange> ranges) { bound_writes_ = std::move(ranges); }
+  const std::vector<pages::PageRange>& bound_writes() const { return bound_writes_; }
+
   // For its later calls. Unlike a real process, it may go from one to another.
   void set_space(sysv::KeySpaceId space) { subject_.credentials.space = space; }
 
@@ -96,6 +100,7 @@ class Process final : sysv::Waiter {
 
   std::vector<std::pair<int32_t, SegmentInfo>> attachments_;
   std::function<void(bool lost)> on_fault_end_;
+  std::vector<pages::PageRange> bound_writes_;
   pages::RemoteExecution execution_;
   Outcome exec_result_;
   bool has_processor_ = false;

@@ -57,6 +57,9 @@ class Programs final : public Ram::Threads, sysv::Waiter, sysv::Lookout {
     processes_[thread - 1]->end_remote_exec(registers);
   }
   void end_fault(uint32_t thread, bool lost) override { processes_[thread - 1]->end_fault(lost); }
+  std::vector<pages::PageRange> bound_writes(uint32_t thread) override {
+    return processes_[thread - 1]->bound_writes();
+  }
   bool has_run(uint32_t thread) override { return !exists(thread) || processes_[thread - 1]->has_run(); }
   bool deaths_committed() override;
 

@@ -58,6 +58,11 @@ void Ram::resume(const pages::Fault& fault, std::span<const PageRange> ranges, A
   threads_->end_fault(fault.thread, false);
 }
 
+std::vector<PageRange> Ram::foresee_writes(const pages::Fault& fault) {
+  if (threads_ == nullptr || KS_BAD_LUCK("ram: a thread's code cannot be read")) return {};
+  return threads_->bound_writes(fault.thread);
+}
+
 void Ram::fail(const pages::Fault& fault) {
   if (threads_ != nullptr && threads_->exists(fault.thread)) threads_->end_fault(fault.thread, true);
 }

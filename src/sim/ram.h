@@ -20,6 +20,7 @@ class Ram final : public pages::Memory {
     virtual void end_fault(uint32_t thread, bool lost) = 0;
     virtual void begin_remote_exec(const pages::Fault& fault) = 0;
     virtual void end_remote_exec(uint32_t thread, const std::optional<x86::Registers>& registers) = 0;
+    virtual std::vector<pages::PageRange> bound_writes(uint32_t thread) = 0;
     virtual bool has_run(uint32_t thread) = 0;
     virtual bool deaths_committed() = 0;
   };
@@ -37,6 +38,7 @@ class Ram final : public pages::Memory {
   void fill_zeros(pages::SegmentId segment, pages::PageRange range) override;
   void resume(const pages::Fault& fault, std::span<const pages::PageRange> ranges,
               pages::Access access) override;
+  std::vector<pages::PageRange> foresee_writes(const pages::Fault& fault) override;
   void fail(const pages::Fault& fault) override;
   void begin_remote_exec(const pages::Fault& fault) override {
     if (threads_ != nullptr) threads_->begin_remote_exec(fault);

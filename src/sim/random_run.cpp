@@ -1,3 +1,4 @@
+#include "base/check.h"
 #include "sim/nemesis.h"
 #include "sim/runs.h"
 
@@ -21,7 +22,7 @@ Blueprint draw_blueprint(Random& random) {
   if (random.percent(30)) plan.cache.capacity = random.between(2, 32) * pages::kPageSize;
   if (random.percent(30)) plan.cache.bytes_in_flight = random.between(1, 32) * pages::kPageSize;
   if (random.percent(30)) plan.cache.hold = random.spread(1us, 5ms);
-  settings.pages.strict_saves = random.percent(50);
+  settings.pages.strict_saves = random.percent(80);
   plan.cache.lost_wait = random.spread(10ms, 10s);
 
   plan.weather.delay = random.spread(20us, 3ms);
@@ -34,6 +35,7 @@ Blueprint draw_blueprint(Random& random) {
 }  // namespace
 
 void run_at_random(Simulation& sim) {
+  checks_every_step = true;
   Random& random = sim.random();
   const Blueprint plan = draw_blueprint(random);
   const Settings& settings = plan.settings;
@@ -48,11 +50,12 @@ void run_at_random(Simulation& sim) {
   Crew crew(cluster);
   crew.tempo().longest_pause = random.spread(100ms, 1s);
   for (int number = random.between(1, 3); number > 0; --number) {
-    const int kind = random.below(8);
+    const int kind = random.below(10);
     crew.add(kind == 0  ? make_key_workload(cluster, crew.tempo(), number)
              : kind < 3 ? make_semaphore_workload(cluster, crew.tempo())
              : kind < 5 ? make_message_workload(cluster, crew.tempo())
              : kind < 6 ? make_handover_workload(cluster, crew.tempo())
+             : kind < 7 ? make_watchdog_workload(cluster, crew.tempo())
                         : make_page_workload(cluster, crew.tempo()));
   }
   crew.start();

@@ -29,7 +29,6 @@ class Simulation::LogSink final : public spdlog::sinks::base_sink<spdlog::detail
 Simulation::Simulation(uint64_t seed, Verbosity verbosity)
     : seed_(seed), verbosity_(verbosity), random_(seed) {
   current = this;
-  bad_luck = [](const char* place) { return current->strikes(place); };
   spdlog::set_default_logger(std::make_shared<spdlog::logger>("", std::make_shared<LogSink>()));
   spdlog::set_level(verbosity == Verbosity::Quiet ? spdlog::level::off : spdlog::level::debug);
 }
@@ -75,10 +74,19 @@ bool Simulation::run_until(const std::function<bool()>& done, Duration patience)
   return true;
 }
 
-bool Simulation::strikes(const char* place) {
-  if (!bad_luck_) return false;
-  const uint64_t mixed = (std::hash<std::string_view>()(place) ^ seed_) * 0x9e3779b97f4a7c15;
-  return mixed >> 62 == 0 && random_.percent(25);
+bool Simulation::is_one_in_four(const char* place, uint64_t draw) const {
+  return (std::hash<std::string_view>()(place) ^ seed_ ^ draw) * 0x9e3779b97f4a7c15 >> 62 == 0;
+}
+
+void Simulation::set_bad_luck(bool on) {
+  bad_luck = nullptr;
+  if (!on) return;
+  bad_luck = [](const char* place) {
+    return current->is_one_in_four(place, 0) && current->random_.percent(25);
+  };
+  shared_bad_luck = [](const char* place, int64_t draw) {
+    return current->is_one_in_four(place, 0) && current->is_one_in_four(place, draw);
+  };
 }
 
 void Simulation::absorb(const Bytes& bytes) {

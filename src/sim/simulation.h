@@ -38,8 +38,9 @@ class Simulation {
   void run_for(Duration span);
   bool run_until(const std::function<bool()>& done, Duration patience);
 
-  // Arms a quarter of the KS_BAD_LUCK places, chosen by the seed, or disarms them all.
-  void set_bad_luck(bool on) { bad_luck_ = on; }
+  // Arms a quarter of the KS_BAD_LUCK places, chosen by the seed, or disarms them. Those in a shard's steps
+  // stay armed, since its copies take each step at different times.
+  void set_bad_luck(bool on);
 
   // Sums up everything that has happened. Two runs of one seed must agree on it.
   uint64_t fingerprint() const { return fingerprint_; }
@@ -79,7 +80,7 @@ class Simulation {
   };
 
   void run_to(Instant end);
-  bool strikes(const char* place);
+  bool is_one_in_four(const char* place, uint64_t draw) const;
   void print(std::string_view line) const;
 
   const uint64_t seed_;
@@ -91,7 +92,6 @@ class Simulation {
   std::vector<Action> slots_;  // apart from the heap, which then moves little
   std::vector<size_t> free_slots_;
   uint64_t fingerprint_ = 0;
-  bool bad_luck_ = false;
   int speaker_ = -1;
 };
 

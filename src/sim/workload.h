@@ -60,6 +60,7 @@ std::unique_ptr<Workload> make_key_workload(Cluster& cluster, const Tempo& tempo
 std::unique_ptr<Workload> make_semaphore_workload(Cluster& cluster, const Tempo& tempo);
 std::unique_ptr<Workload> make_handover_workload(Cluster& cluster, const Tempo& tempo);
 std::unique_ptr<Workload> make_message_workload(Cluster& cluster, const Tempo& tempo);
+std::unique_ptr<Workload> make_watchdog_workload(Cluster& cluster, const Tempo& tempo);
 std::unique_ptr<Workload> make_page_workload(Cluster& cluster, const Tempo& tempo);
 
 }  // namespace keyspan::sim

@@ -86,6 +86,7 @@ class Node final : public NetworkListener,
   const replication::Admission& admission() { return shards_.admission(); }
 
   uint64_t pieces_copied() const { return shards_.pieces_copied(); }
+  const Machine* copy_of(ShardId shard, Epoch epoch) const { return shards_.copy_of(shard, epoch); }
 
   NodeId id() const { return id_; }
   const ClusterMap& map() const { return council_.map(); }

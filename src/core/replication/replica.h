@@ -65,6 +65,7 @@ class Replica {
   // What a new tail owes: the old one may have died before it spoke.
   void deliver_outboxes(Deliver deliver) const;
 
+  const Machine& machine() const { return *machine_; }
   const Sessions& sessions() const { return sessions_; }
   Sequence notices_made(const Origin& to) const;
   Copy copy_header(Epoch epoch) const { return {shard_, epoch, birth_, lost_at_}; }

@@ -35,6 +35,12 @@ class ShardHost {
   // not count, since they may move for ever.
   uint64_t pieces_copied() const { return pieces_copied_; }
 
+  // For the simulator's checks. Null unless this node is serving in that epoch's chain.
+  const Machine* copy_of(ShardId id, Epoch epoch) const {
+    const bool serves = id < shards_.size() && shards_[id].epoch == epoch && shards_[id].replica;
+    return serves ? &shards_[id].replica->machine() : nullptr;
+  }
+
   Admission& admission() { return admission_; }
   Steering& steering() { return steering_; }
 

@@ -366,4 +366,9 @@ void Cache::tick() {
 
 const CacheStats& Cache::stats() const { return parts_->stats; }
 
+void Cache::check_invariants() const {
+  parts_->holdings.check_invariants();
+  parts_->saver.check_invariants();
+}
+
 }  // namespace keyspan::pages

@@ -144,6 +144,9 @@ class Cache final : public ShardClient {
 
   const CacheStats& stats() const;
 
+  // For the simulator and tests, since it is slow.
+  void check_invariants() const;
+
  private:
   struct Parts;
   std::unique_ptr<Parts> parts_;

@@ -1,6 +1,7 @@
 #include "pages/cache/fetcher.h"
 
 #include "base/check.h"
+#include "base/planted_bug.h"
 #include "base/probe.h"
 
 namespace keyspan::pages {
@@ -128,7 +129,8 @@ void Fetcher::prove(const Fault& fault) {
   };
   Footprint bound;
   Footprint near;
-  for (const PageRange range : memory_.foresee_writes(fault)) {
+  for (PageRange range : memory_.foresee_writes(fault)) {
+    if (KS_PLANTED_BUG("long-proof")) ++range.count;
     bound.add(fault.segment, within(range, kFurthestProof), Access::Write);
     near.add(fault.segment, within(range, kNearProof), Access::Write);
   }

@@ -102,6 +102,9 @@ class Holdings {
   // Those of a key space whose rights have changed since the last call, or that recheck() has named.
   std::vector<ExtentId> take_new_risks(KeySpaceId space);
   void recheck(const ExtentId& extent);
+  bool is_new_risk(const Holding& holding) const { return new_risks_.contains({holding.space, holding.id}); }
+
+  void check_invariants() const;
 
  private:
   struct Segment {

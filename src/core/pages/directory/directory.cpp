@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "base/check.h"
 #include "base/codec.h"
 #include "base/probe.h"
 #include "pages/directory/extent_record.h"
@@ -25,12 +26,14 @@ class Directory final : public Machine {
     if (is_retired(from)) return;
     std::optional<Command> command = decode_command(bytes);
     if (command) std::visit([&](auto& known) { run(from, std::move(known), step); }, *command);
+    if (checks_every_step) check_invariants();
   }
 
   void set_standing(const Origin& origin, Standing standing, Step& step) override {
     state_.suspects.erase(origin);
     if (standing == Standing::Expelled) expel(origin, step);
     if (standing == Standing::Suspected) suspect(origin, step);
+    if (checks_every_step) check_invariants();
   }
 
   void encode_state(Encoder& out) const override { out(state_); }
@@ -52,6 +55,10 @@ class Directory final : public Machine {
 
     KS_FIELDS(lost_at, last_grant, extents, heat, retired, suspects, cleared, only_read)
   };
+
+  void check_invariants() const {
+    for (const auto& [id, record] : state_.extents) record.check_invariants();
+  }
 
   bool is_retired(const Origin& origin) const {
     auto found = state_.retired.find(origin.node);

@@ -112,6 +112,8 @@ void ExtentRecord::request(const Origin& from, const Request& request, const Pag
     PageSet in_use = hot | lent_to_bystanders(request.needed);
     for (const Waiter& waiter : queue_) in_use |= waiter.pages;
     skipped = (request.guessed & (pinned | (in_use - request.expected))) - request.needed;
+    if (KS_BAD_LUCK_IN(context.step, "pages: a shard skips every guess"))
+      skipped = request.guessed - request.needed;
   }
   const PageSet proven =
       request.proven | (history_.handed_on_with(request.proven & request.needed) & request.patterned);

@@ -79,6 +79,7 @@ class ExtentRecord {
   }
 
   void add_to(Report& report, const ExtentId& extent) const;
+  void check_invariants() const;
 
   KS_FIELDS(creator_, charged_, touched_, grants_, saved_, garbage_, copies_, loans_, queue_, asked_to_save_,
             asked_to_drop_, remote_threads_, history_, patient_)

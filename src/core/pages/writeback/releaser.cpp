@@ -1,5 +1,6 @@
 #include "pages/writeback/releaser.h"
 
+#include "base/planted_bug.h"
 #include "base/probe.h"
 
 namespace keyspan::pages {
@@ -91,7 +92,12 @@ void Releaser::flush_caller(const SyncCall& call, const Lock& lock, Outbox::Mark
 }
 
 Saving Releaser::release(const SyncCall& call, const Lock& lock, std::function<void()> done) {
-  if (policy_.strict_saves) flush_space(call.space);
+  if (policy_.strict_saves && KS_PLANTED_BUG("narrow-release")) {
+    release_writes(processes_[call.process], lock);
+  } else if (policy_.strict_saves) {
+    flush_space(call.space);
+  }
+  if (KS_PLANTED_BUG("hasty-release")) return Saving::None;
   const bool awaits_all = policy_.strict_saves ? !outbox_.is_space_saved(call.space, outbox_.present_ticket())
                                                : has_many_disowned(call.space);
   Outbox::Marks awaited = outbox_.unsaved_in(call.space, disowned_);

@@ -58,7 +58,8 @@ void Saver::on_recall(Holding& holding, const Recall& recall) {
 void Saver::pay(Holding& holding, Time now) {
   PendingRecall& pending_recall = pending_recalls_.at(holding.id);
   DwellTimes::Verdict verdict;
-  if (now < pending_recall.since + options_.hold + DwellTimes::kLongest) {
+  if (now < pending_recall.since + options_.hold + DwellTimes::kLongest &&
+      !KS_BAD_LUCK("pages: a recall cuts a hold short")) {
     verdict = holds_.against_recall(holding.id, pending_recall.save | pending_recall.drop, now);
     const DwellTimes::Verdict ends =
         shared_ends_.against_recall(holding.id, pending_recall.save | pending_recall.drop, now);
@@ -272,7 +273,9 @@ void Saver::check_quiet(Time now) {
     work += (holding.open - holding.kept).count() + 1;
     const QuietWatch::Verdict verdict = quiet_.check(holding, now);
     sharing_.on_rewritten(holding.id, verdict.rewritten);
-    if (verdict.quiet.any()) flush(holding, verdict.quiet);
+    const PageSet quiet =
+        KS_BAD_LUCK("pages: busy pages seem quiet") ? holding.writable - holding.kept : verdict.quiet;
+    if (quiet.any()) flush(holding, quiet);
   }
   for (unsigned probes = 0; probes < kProbesPerTick && private_runs_.next_deadline() <= now; ++probes) {
     const Holding& holding = *holdings_.find(private_runs_.next_extent());
@@ -287,7 +290,7 @@ void Saver::do_write_backs(Time now) {
     if (write_backs_.contains(extent)) work += do_write_back(*holdings_.find(extent), now);
   }
   for (size_t left = write_backs_.size(); left > 0; --left) {
-    if (work >= kPagesPerTick) {
+    if (work >= kPagesPerTick || KS_BAD_LUCK("pages: a write-back waits a tick")) {
       write_backs_due_ = now;
       return;
     }

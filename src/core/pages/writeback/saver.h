@@ -63,6 +63,8 @@ class Saver {
   Time next_deadline() const;
   void tick();
 
+  void check_invariants() const;
+
  private:
   // What a shard is waiting for.
   struct PendingRecall {

@@ -219,6 +219,8 @@ class ObjectTable {
     }
   }
 
+  void check_invariants(const StepContext& context) const;
+
   KS_FIELDS(registries_, slots_, entries_, inquiry_, postponed_, present_at_, standstill_, vacancies_)
 
  private:

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/check.h"
 #include "base/codec.h"
 #include "sysv/files/device_numbers.h"
 #include "sysv/files/file_keys.h"
@@ -54,6 +55,7 @@ class Table final : public Machine {
     }
     answer_listings(context);
     assign_jobs(context);
+    if (checks_every_step) check_invariants(context);
   }
 
   void set_standing(const Origin& origin, Standing standing, Step& step) override {
@@ -76,6 +78,7 @@ class Table final : public Machine {
     }
     answer_listings(context);
     if (standing != Standing::Expelled || step.keeper != origin) assign_jobs(context);
+    if (checks_every_step) check_invariants(context);
   }
 
   void encode_state(Encoder& out) const override { out(*this); }
@@ -95,6 +98,12 @@ class Table final : public Machine {
       case Kind::Segment:
         return use(segments_);
     }
+  }
+
+  void check_invariants(const StepContext& context) const {
+    sets_.check_invariants(context);
+    queues_.check_invariants(context);
+    segments_.check_invariants(context);
   }
 
   void dispatch(const Origin& from, Command& command, const StepContext& context) {

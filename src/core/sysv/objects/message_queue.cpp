@@ -275,8 +275,9 @@ bool MessageQueue::deliver(Ticket receiver, std::optional<Ticket> message, const
     }
   }
   step_out(receiver);
-  const bool assured =
-      deliveries_.empty() && message && messages_.at(*message).text.size() <= kLargestAssured;
+  const bool assured = deliveries_.empty() && message &&
+                       messages_.at(*message).text.size() <= kLargestAssured &&
+                       !KS_BAD_LUCK_IN(context.step, "sysv: a small message counts as large");
   if (!waiting.has_offer() || delivery.message > waiting.offer.id.number)
     make_offer(waiting, assured ? Firmness::Assured : Firmness::Open, context);
   deliveries_.push_back(delivery);

@@ -54,6 +54,7 @@ class MessageQueue final : public WaitingRoom {
   int reconfigure(const msqid_ds& wanted, const Credentials& who, const StepContext& context);
   QueueStatus totals() const;
   ObjectStatus status() const;
+  void check_invariants(const StepContext& context) const;
 
   Header header;
 

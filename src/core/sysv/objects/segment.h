@@ -48,6 +48,7 @@ class Segment {
   void answer(const Call& stat, int64_t value, const shmid_ds& description, const StepContext& context);
   int reconfigure(const shmid_ds& wanted, const Credentials& who, const StepContext& context);
   ObjectStatus status() const { return {header, status_, {}}; }
+  void check_invariants(const StepContext& context) const;
 
   Header header;
 

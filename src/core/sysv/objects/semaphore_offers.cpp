@@ -136,7 +136,8 @@ void SemaphoreSet::offer(Ticket ticket, int error, const StepContext& context) {
   const bool peer = error == 0 && is_peer(ops, log);
   // The program acts on a firm offer before the home hears the claim, so no other lapse may cancel it.
   // A counted sleeper's offer is never firm, since a frozen node keeps it unanswered.
-  const bool is_certain = error == 0 && (log.empty() || peer) && !chosen.counted;
+  const bool is_certain = error == 0 && (log.empty() || peer) && !chosen.counted &&
+                          !KS_BAD_LUCK_IN(context.step, "sysv: a semop's offer takes the long way");
   if (is_certain && log.empty() && leaves_no_trace(ops)) {
     make_offer(chosen, Firmness::Firm, context);
   } else {

@@ -315,8 +315,10 @@ void SemaphoreSet::wake_after(std::span<const uint16_t> changed, const StepConte
 void SemaphoreSet::wake(Candidates& candidates, const StepContext& context) {
   candidates.merge(unwoken_);
   unwoken_.clear();
+  const size_t window =
+      window_ != SIZE_MAX && KS_BAD_LUCK_IN(context.step, "sysv: a waking pauses early") ? 1 : window_;
   for (size_t offered = 0; !candidates.empty();) {
-    if (offered >= window_) {
+    if (offered >= window) {
       KS_PROBE("sysv: a waking pauses");
       return unwoken_.swap(candidates);
     }

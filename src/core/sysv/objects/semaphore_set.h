@@ -89,6 +89,7 @@ class SemaphoreSet final : public WaitingRoom {
   void describe(semid_ds& out) const;
   int reconfigure(const semid_ds& wanted, const Credentials& who, const StepContext& context);
   ObjectStatus status() const;
+  void check_invariants(const StepContext& context) const;
 
   Header header;
 

@@ -112,6 +112,8 @@ class Semaphores {
   bool has_list(const Undo& undo) const { return find_list(undo) != lists_.end(); }
   ListName name_of(const Undo& undo) const { return find_list(undo)->first; }  // requires has_list
 
+  void check_invariants() const;
+
   KS_FIELDS(values_, pids_, reserved_, lists_, openers_, holding_, watches_, latest_arrival_)
 
  private:

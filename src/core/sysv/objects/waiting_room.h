@@ -25,6 +25,7 @@ class WaitingRoom {
   // The object is being removed, and has no offer open that others must wait for.
   void dismiss_sleepers(const StepContext& context) const;
   bool has_sleepers() const { return !sleepers_.empty(); }
+  void visit_calls(CallVisitor visit) const;
 
   // Offers from now on follow this arrival. A claim gives back the one that its offer followed, or 0.
   void note_arrival(Ticket arrived) { last_arrival_ = arrived; }
@@ -74,6 +75,8 @@ class WaitingRoom {
 
   // The sleeper is about to be removed.
   virtual void on_leave(Ticket ticket) = 0;
+
+  void check_sleepers(const StepContext& context) const;
 
   Ticket next_ticket() { return ++last_ticket_; }
   Ticket last_ticket() const { return last_ticket_; }

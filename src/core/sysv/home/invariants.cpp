@@ -1,0 +1,76 @@
+// What holds for a shard's objects and their waiting calls between steps.
+
+#include "base/check.h"
+#include "sysv/home/object_table.h"
+
+namespace keyspan::sysv {
+
+void Inquiry::visit_calls(CallVisitor visit) const {
+  for (const Hearing& hearing : hearings_) {
+    if (const auto* call = std::get_if<Call>(&hearing.held)) visit(*call);
+  }
+}
+
+// Whoever is awaited has been asked.
+void Inquiry::check_invariants(const StepContext& context) const {
+  for (const Hearing& hearing : hearings_) {
+    bool waits = false;
+    for (const Witness& witness : hearing.awaited) {
+      if (has_spoken(witness, hearing.arrived, hearing.force, context)) continue;
+      waits = true;
+      const auto testimony = testimonies_.find(witness);
+      KS_CHECK(testimony != testimonies_.end() && testimony->second.asked != 0);
+      KS_CHECK(testimony->second.wanted >= hearing.arrived);
+    }
+    KS_CHECK(waits);
+  }
+}
+
+bool RollCall::is_stalled(absl::FunctionRef<bool(const Call&)> is_held_up, const StepContext& context) const {
+  return RollCall(*this).release(is_held_up, context).has_value();
+}
+
+template <class Object>
+void ObjectTable<Object>::check_invariants(const StepContext& context) const {
+  absl::btree_set<std::pair<Origin, CallId>> waiting;
+  const auto waits_in_one_place = [&](const Call& call) {
+    KS_CHECK(waiting.emplace(call.from, call.id).second);
+  };
+  inquiry_.check_invariants(context);
+  inquiry_.visit_calls(waits_in_one_place);
+  vacancies_.visit_calls(context, waits_in_one_place);
+  KS_CHECK(!vacancies_.is_stalled([&](const Call& call) { return standstill_.would_hold(call); }, context));
+
+  for (const auto& each : entries_) {
+    const Entry& entry = each.second;
+    const Header& header = entry.object.header;
+    KS_CHECK(!entry.removed && header.id == each.first &&
+             slots_.occupant(slots_.slot(header.id)) == header.id);
+    if (header.key != IPC_PRIVATE && !closed_.contains(header.space))
+      KS_CHECK(registries_.at(header.space).id_of(header.key) == header.id);
+    entry.object.check_invariants(context);
+    if constexpr (!kIsSegment) entry.object.visit_calls(waits_in_one_place);
+
+    const auto is_held_up = [&](const Call& call) {
+      return entry.awaits_room(call) || standstill_.would_hold(call);
+    };
+    KS_CHECK(!entry.roll_call.is_stalled(is_held_up, context));
+    entry.roll_call.visit_calls(context, waits_in_one_place);
+
+    size_t place = 0;
+    for (const Task& task : entry.backlog) {
+      KS_CHECK(std::holds_alternative<Undo>(task) == (place++ < entry.undos_waiting));
+      if (const auto* call = std::get_if<Call>(&task)) waits_in_one_place(*call);
+    }
+    // Some node's word will move the backlog on.
+    bool awaits_word = entry.object.has_offers() || postponed_.contains(header.id);
+    if constexpr (kIsSet) awaits_word |= entry.object.doubts() > 0;
+    KS_CHECK(entry.backlog.empty() || awaits_word);
+  }
+}
+
+template void ObjectTable<SemaphoreSet>::check_invariants(const StepContext&) const;
+template void ObjectTable<MessageQueue>::check_invariants(const StepContext&) const;
+template void ObjectTable<Segment>::check_invariants(const StepContext&) const;
+
+}  // namespace keyspan::sysv

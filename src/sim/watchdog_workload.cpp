@@ -1,0 +1,125 @@
+// Each worker has a set and a queue of its own. It starts a victim on any node, kills it during its one call,
+// and looks at the object at once. That call may have taken effect before the death, but never after.
+
+#include "sim/workload.h"
+
+namespace keyspan::sim {
+namespace {
+
+constexpr int kVictimsValue = 5;
+constexpr int kWatchdogsValue = 9;
+
+class WatchdogWorkload final : public Workload {
+ public:
+  WatchdogWorkload(Cluster& cluster, const Tempo& tempo)
+      : Workload(cluster, tempo, cluster.sim().random().between(1, 4)) {}
+
+  Task set_up(Process& /*process*/) override { co_return; }
+
+  Task work(Process& process, int /*seat*/) override {
+    const sysv::Result set = co_await process.call(get(sysv::Kind::Set, IPC_PRIVATE, 1, kCreate));
+    if (set.value < 0) co_return unexpected(process, "watchdog: semget", set);
+    const sysv::Result queue = co_await process.call(get(sysv::Kind::Queue, IPC_PRIVATE, 0, kCreate));
+    if (queue.value < 0) co_return unexpected(process, "watchdog: msgget", queue);
+    while (carries_on()) {
+      co_await think(process);
+      const int choice = random_.below(4);
+      if (choice < 2) {
+        co_await watch_change(process, static_cast<int32_t>(set.value));
+      } else if (choice < 3) {
+        co_await watch_sleep(process, static_cast<int32_t>(set.value));
+      } else {
+        co_await watch_send(process, static_cast<int32_t>(queue.value));
+      }
+    }
+    co_await process.call(control(sysv::Kind::Set, static_cast<int32_t>(set.value), IPC_RMID));
+    co_await process.call(control(sysv::Kind::Queue, static_cast<int32_t>(queue.value), IPC_RMID));
+  }
+
+  Task release(Process& /*process*/) override { co_return; }
+  Task audit(Process& /*process*/) override { co_return; }
+
+ private:
+  static Task call_once(Process& process, sysv::Request request) {
+    co_await process.call(std::move(request));
+  }
+
+  // Null if the chosen machine runs no programs just now.
+  Process* start_victim(const sysv::Request& request) {
+    Programs* programs = cluster_.programs(random_.pick(cluster_.everyone()));
+    if (programs == nullptr || !programs->running()) return nullptr;
+    Process& victim = programs->spawn();
+    victim.run([request](Process& process) { return call_once(process, request); });
+    return &victim;
+  }
+
+  Task kill_during(Process& process, sysv::Request request) {
+    Process* victim = start_victim(request);
+    co_await process.sleep(random_.spread(20us, 10ms));
+    if (victim != nullptr) victim->kill();
+  }
+
+  Task ask(Process& process, sysv::Request request, int64_t& answer) {
+    const sysv::Result result = co_await process.call(std::move(request));
+    if (result.value < 0 && result.value != -ENOMSG) unexpected(process, "watchdog: a call", result);
+    answer = result.value;
+  }
+
+  Task watch_change(Process& process, int32_t set) {
+    int64_t seen = 0;
+    co_await ask(process, set_value(set, 0, random_.below(2)), seen);
+    sysv::Request change = set_value(set, 0, kVictimsValue);
+    const int flags = random_.one_of({0, SEM_UNDO});
+    if (random_.percent(80)) change = operate(set, op(0, random_.one_of({-1, 1}), flags));
+    co_await kill_during(process, change);
+
+    if (random_.percent(50)) {
+      co_await ask(process, get_value(set, 0), seen);
+    } else {
+      co_await ask(process, set_value(set, 0, kWatchdogsValue), seen);
+      seen = kWatchdogsValue;
+    }
+    co_await think(process);
+    int64_t later = 0;
+    co_await ask(process, get_value(set, 0), later);
+    sim_.require(later == seen || gone(),
+                 "watchdog: after its thread's death, {} changed a value from {} to {}", describe(change),
+                 seen, later);
+  }
+
+  Task watch_send(Process& process, int32_t queue) {
+    co_await kill_during(process, send(queue, 1, "late"));
+    int64_t size = 0;
+    co_await ask(process, receive(queue, 0, IPC_NOWAIT), size);
+    co_await think(process);
+    co_await ask(process, receive(queue, 0, IPC_NOWAIT), size);
+    sim_.require(size == -ENOMSG || gone(), "watchdog: after its thread's death, msgsnd added a message");
+  }
+
+  Task watch_sleep(Process& process, int32_t set) {
+    int64_t first = 0;
+    co_await ask(process, set_value(set, 0, 1), first);
+    const bool for_zero = random_.percent(50);
+    Process* victim = start_victim(operate(set, op(0, for_zero ? 0 : -2)));
+    if (victim == nullptr) co_return;
+    const sysv::Request count = count_sleepers(set, 0, for_zero);
+    co_await think(process);
+    co_await ask(process, count, first);
+    co_await think(process);
+    int64_t later = 0;
+    co_await ask(process, count, later);
+    sim_.require((later <= 1 && (later >= first || !victim->can_act())) || gone(),
+                 "watchdog: one sleeper was counted as {}, and then as {}", first, later);
+    victim->kill();
+    co_await ask(process, count, later);
+    sim_.require(later == 0 || gone(), "watchdog: a dead sleeper was counted");
+  }
+};
+
+}  // namespace
+
+std::unique_ptr<Workload> make_watchdog_workload(Cluster& cluster, const Tempo& tempo) {
+  return std::make_unique<WatchdogWorkload>(cluster, tempo);
+}
+
+}  // namespace keyspan::sim
