@@ -1,5 +1,7 @@
 # A job's space outlived a drain, and its rerun found the old objects
 
+The scripts no longer ask `squeue`, and the tests with its stand-in are gone: [this fix could still remove a live run's space](slurm-scripts-misname-runs.md).
+
 Found in 0.4.0 by the model tester `ops`. A drain stops the agent before Slurm runs the epilog, whose removal then failed for
 good. A requeued job has the same id, so it started on the dead run's objects.
 

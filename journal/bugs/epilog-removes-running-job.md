@@ -1,5 +1,7 @@
 # One node's epilog removed the objects of tasks that still ran
 
+The scripts no longer ask `squeue`, and the tests with its stand-in are gone: [this fix could still remove a live run's space](slurm-scripts-misname-runs.md).
+
 Found in 0.4.0 by the model tester `operator`. After `scancel`, one rank died at once and another used Slurm's grace time to write
 a checkpoint. The first node's epilog removed the job's space, with a queued result.
 

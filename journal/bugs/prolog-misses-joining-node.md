@@ -6,6 +6,6 @@
 
 **Fix.** It tries each second for five minutes while that is the reason. With no agent it still goes on at once.
 
-**Test.** `test_the_prolog_waits_for_a_node_that_is_joining_but_not_for_one_with_no_agent` in tests/cli/test_epilog.py.
+**Test.** `test_the_prolog_waits_for_a_node_that_is_joining_but_not_for_one_with_no_agent` in tests/cli/test_slurm_scripts.py.
 
 **Cost.** On such a node, jobs that have no use for Keyspan wait too.

@@ -14,4 +14,11 @@ The second took every refusal for a site without hooks. The model tester `b5-cli
 
 **Cost.** One more request for each such `keyspan run`, and one more line in such a script.
 
-**What stays** is `nested-salloc-splits`. An `salloc` inside another job inherits that job's space and looks like its task. `keyspan run` cannot tell this from a task that names another job's space on purpose.
+## An salloc inside another job
+
+Such a command inherits the outer job's space, and looked like a task that names another job's space on purpose (`nested-salloc-splits`). The task prolog and `--space` now note the job in which they chose the space, in `KEYSPAN_SLURM_JOB`.
+Another job's space that was not chosen in this one gets the same refusal. The tests are `test_another_jobs_space_is_refused_only_if_an_salloc_inherited_it` in tests/cli/test_slurm_scripts.py, and one under real Slurm.
+
+Refusing every other job's space but for `--space` would have broken tasks that set the variable, as the manual allows. Keeping the inner job's tasks in the outer space needs no refusal, but would silently join two inner jobs that are apart today.
+
+A script that is already inside Keyspan, and starts its master with no `keyspan run`, is not checked. Like any program, it stays in its space.

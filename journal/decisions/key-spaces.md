@@ -68,7 +68,7 @@ A new login is a new entry, checked like any other. So ssh only needs `SendEnv` 
 
 - Anyone could make `slurm-124` before job 124 starts, and a late task could bring a removed space back. Hence names with a
   colon, which only root makes, and never by entering.
-- An epilog also runs on a node that a job gives back. It therefore asks `squeue`, and leaves the space if it cannot tell.
+- An epilog also runs on a node that a job gives back. It first asked `squeue` about that, and now [only ends its own node's hold](../bugs/slurm-scripts-misname-runs.md).
 - A failed prolog drains its node. These succeed regardless, and the job's own `keyspan run` reports a missing space.
 
 ## Checks

@@ -97,7 +97,7 @@ std::string describe(const sysv::Request& request) {
             return fmt::format("{}get({}, {}, {:#o})", prefix(call.kind), call.key, call.size, call.flags);
           },
           [](const sysv::SpaceCall& call) {
-            constexpr std::array kVerbs{"enter", "create", "allow", "remove", "list"};
+            constexpr std::array kVerbs{"enter", "create", "allow", "remove", "list", "release", "leave"};
             return fmt::format("space {}({})", kVerbs.at(static_cast<size_t>(call.verb)), call.name);
           },
           [](const sysv::Operate& call) {

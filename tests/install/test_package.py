@@ -371,7 +371,7 @@ def spaces_in_a_job(guest, submit, first=""):
         keyspan run -- sh -c 'echo "[$KEYSPAN_SPACE]"'
         srun -n 1 keyspan run -- sh -c 'echo "[$KEYSPAN_SPACE]"'""")
     job, *seen = guest.sh(f"install both.sh runnable.sh; {submit} ./runnable.sh; cat seen", user=True).stdout.splitlines()
-    eventually(lambda: f"slurm:{job}" not in spaces(guest) and not guest.sh(f"ls /run/keyspan-slurm/{job}", check=False).stdout)
+    eventually(lambda: f"slurm:{job}" not in spaces(guest) and not guest.sh(f"ls /run/keyspan-slurm/{job}@*", check=False).stdout)
     return job, *seen
 
 
@@ -392,7 +392,6 @@ def test_salloc_needs_no_space_where_jobs_get_none(guest, slurm):
     assert spaces_in_a_job(guest, "salloc -Q")[1:] == ("[]", "[]")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: nested-salloc-splits")
 @pytest.mark.parametrize("slurm", [OWN_SPACES], indirect=True, ids=["prolog"])
 def test_salloc_inside_another_job_does_not_split_in_silence(guest, slurm):
     guest.sh("keyspan space create slurm:0 --owner geo")

@@ -35,7 +35,7 @@ std::string explain(const sysv::SpaceCall& call, int64_t error) {
     case EEXIST:
       return fmt::format("the space {} exists, and has another owner", name);
     case EPERM:
-      return "only root may make a space for another user, or with a colon in its name";
+      return "only root may make a space for another user or with a colon in its name, or name a holder";
     case E2BIG:
       return fmt::format("a space allows at most {0} users and {0} groups", sysv::kMaxSpaceGuests);
     case ENOSPC:
@@ -118,22 +118,50 @@ void measure(pages::Cache& cache, const std::shared_ptr<Report>& report) {
 
 }  // namespace
 
+// This node's entries into one space. The warden holds it until their last process has ended.
+struct KeySpaces::Use {
+  ~Use() {
+    if (const auto spaces = owner.lock()) (*spaces)->leave(*this);
+  }
+
+  std::weak_ptr<KeySpaces*> owner;
+  sysv::KeySpaceId space;
+  uint64_t entries = 0;
+};
+
+std::shared_ptr<KeySpaces::Use> KeySpaces::count_entry(sysv::KeySpaceId space) {
+  std::shared_ptr<Use> use = uses_[space].lock();
+  if (!use) uses_[space] = use = std::make_shared<Use>(self_, space);
+  ++use->entries;
+  return use;
+}
+
+// It takes no turn, since it must not be refused.
+void KeySpaces::leave(const Use& use) {
+  uses_.erase(use.space);
+  const sysv::SpaceCall call{.verb = Verb::Leave, .space = use.space, .entries = use.entries};
+  open_[node_.caller()->call({}, call, *this)] = [](const sysv::Result&) {};
+}
+
 void KeySpaces::enter(pid_t runner, const std::string& name,
-                      std::function<void(absl::StatusOr<sysv::KeySpaceId>)> done) {
+                      std::function<void(absl::StatusOr<warden::KeySpace>)> done) {
   const std::optional<programs::proc::Status> status = programs::proc::status(runner);
   if (!status) return done(absl::NotFoundError("the process has ended"));
   const sysv::SpaceCall call{Verb::Enter, name};
   // The runner is setuid, and has the caller's groups.
   ask({status->real_uid, status->effective_gid, status->groups}, call,
-      [call, done = std::move(done)](const sysv::Result& result) {
+      [this, call, done = std::move(done)](const sysv::Result& result) {
         if (result.value < 0) return done(absl::FailedPreconditionError(explain(call, result.value)));
-        done(static_cast<sysv::KeySpaceId>(result.value));
+        const auto space = static_cast<sysv::KeySpaceId>(result.value);
+        done(warden::KeySpace{space, call.name, count_entry(space)});
       });
 }
 
 void KeySpaces::serve(const Json& request, const programs::Peer& peer, const admin::Server::Reply& reply) {
-  static const std::map<std::string, Verb> verbs{
-      {"create-space", Verb::Create}, {"allow-space", Verb::Allow}, {"remove-space", Verb::Remove}};
+  static const std::map<std::string, Verb> verbs{{"create-space", Verb::Create},
+                                                 {"allow-space", Verb::Allow},
+                                                 {"remove-space", Verb::Remove},
+                                                 {"release-space", Verb::Release}};
   const sysv::Credentials who{peer.ids.uid, peer.ids.gid, peer.groups};
   const std::string command = request.at("command");
   if (command == "list-spaces") return list(who, reply);
@@ -144,7 +172,8 @@ void KeySpaces::serve(const Json& request, const programs::Peer& peer, const adm
       verb->second,
       request.at("name"),
       request.value("owner", who.uid),
-      {request.value("users", std::vector<uint32_t>()), request.value("groups", std::vector<uint32_t>())}};
+      {request.value("users", std::vector<uint32_t>()), request.value("groups", std::vector<uint32_t>())},
+      request.value("holder", "")};
   ask(who, call, [call, reply, if_exists = request.value("if_exists", false)](const sysv::Result& result) {
     const bool failed = result.value < 0 && !(if_exists && result.value == -ENOENT);
     reply(failed ? Json{{"error", explain(call, result.value)}} : Json::object());

@@ -10,6 +10,7 @@
 #include "agent/turns.h"
 #include "node/node.h"
 #include "programs/credentials.h"
+#include "warden/space_tags.h"
 
 namespace keyspan::agent {
 
@@ -23,7 +24,7 @@ class KeySpaces final : sysv::Waiter {
 
   // For the user who started this `keyspan run`. An error's message is for that user.
   void enter(pid_t runner, const std::string& name,
-             std::function<void(absl::StatusOr<sysv::KeySpaceId>)> done);
+             std::function<void(absl::StatusOr<warden::KeySpace>)> done);
 
   // A request of `keyspan space`. Throws if it is malformed.
   void serve(const Json& request, const programs::Peer& peer, const admin::Server::Reply& reply);
@@ -34,6 +35,10 @@ class KeySpaces final : sysv::Waiter {
  private:
   using Done = std::function<void(const sysv::Result&)>;
 
+  struct Use;
+
+  std::shared_ptr<Use> count_entry(sysv::KeySpaceId space);
+  void leave(const Use& use);
   void ask(sysv::Credentials who, sysv::SpaceCall call, Done done);
   void list(const sysv::Credentials& who, const admin::Server::Reply& reply);
 
@@ -42,6 +47,8 @@ class KeySpaces final : sysv::Waiter {
 
   node::Node& node_;
   absl::flat_hash_map<sysv::CallId, Done> open_;
+  absl::flat_hash_map<sysv::KeySpaceId, std::weak_ptr<Use>> uses_;
+  const std::shared_ptr<KeySpaces*> self_ = std::make_shared<KeySpaces*>(this);
 
   Turns calls_{4096};
   Turns listings_{8};  // each goes to every shard

@@ -130,7 +130,10 @@ CLI::Validator space_name() {
 }
 
 void add_space_option(CLI::App& command) {
-  const auto choose = [](const std::string& name) { setenv(warden::kSpaceVariable, name.c_str(), 1); };
+  const auto choose = [](const std::string& name) {
+    setenv(warden::kSpaceVariable, name.c_str(), 1);
+    if (const char* job = getenv("SLURM_JOB_ID")) setenv(enter::kChosenInJobVariable, job, 1);
+  };
   command.add_option_function<std::string>("--space", choose, "The key space, in place of $KEYSPAN_SPACE")
       ->check(space_name());
 }

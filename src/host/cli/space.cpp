@@ -18,6 +18,7 @@ struct Options {
   Target target;
   std::string name;
   std::optional<std::string> owner;
+  std::string holder;
   std::vector<std::string> users;
   std::vector<std::string> groups;
   bool nobody = false;
@@ -86,6 +87,7 @@ void list(const Options& options) {
 void create(const Options& options) {
   options.ask({{"command", "create-space"},
                {"name", options.name},
+               {"holder", options.holder},
                {"owner", options.owner ? user_id(*options.owner) : geteuid()}});
 }
 
@@ -98,6 +100,13 @@ void allow(const Options& options) {
 
 void remove(const Options& options) {
   options.ask({{"command", "remove-space"}, {"name", options.name}, {"if_exists", options.if_exists}});
+}
+
+void release(const Options& options) {
+  options.ask({{"command", "release-space"},
+               {"name", options.name},
+               {"holder", options.holder},
+               {"if_exists", true}});
 }
 
 }  // namespace
@@ -116,8 +125,10 @@ void add_space(CLI::App& keyspan) {
   };
   add("list", "Show the spaces that you may enter, with their objects and memory", list)
       ->add_flag("--json", options->json, "Print JSON");
-  add("create", "Make a space, unless its owner has it already. `keyspan run --space` does this too", create)
-      ->add_option("--owner", options->owner, "For root: whose it is");
+  CLI::App* creation = add(
+      "create", "Make a space, unless its owner has it already. `keyspan run --space` does this too", create);
+  creation->add_option("--owner", options->owner, "For root: whose it is");
+  creation->add_option("--holder", options->holder, "For root: hold it in this name, until `release`");
   CLI::App* guests =
       add("allow", "Say who else may enter, in place of those so far", allow)->add_option_group("Who");
   guests->add_option("--users", options->users, "Names or ids, with commas")
@@ -128,6 +139,8 @@ void add_space(CLI::App& keyspan) {
       ->allow_extra_args(false);
   guests->add_flag("--nobody", options->nobody, "Only the owner and root")->excludes("--users", "--groups");
   guests->require_option(1, 0);
+  add("release", "Have a space removed once it has no program and no holder on any node", release)
+      ->add_option("--holder", options->holder, "For root: whose hold ends");
   add("remove", "Remove a space and every object in it", remove)
       ->add_flag("--if-exists", options->if_exists, "Succeed if there is no such space");
 }

@@ -103,12 +103,10 @@ void EntryServer::on_knock(const std::shared_ptr<Runner>& runner, const std::str
   if (is_named) {
     return refuse(*runner, fmt::format("a program cannot leave its space, {:?}, for {:?}", own->name, name));
   }
-  find_space_(runner->pid, name,
-              [this, name, weak = std::weak_ptr(runner)](const absl::StatusOr<sysv::KeySpaceId>& id) {
-                if (const std::shared_ptr<Runner> waiting = weak.lock())
-                  id.ok() ? admit(*waiting, {*id, name})
-                          : refuse(*waiting, std::string(id.status().message()));
-              });
+  find_space_(runner->pid, name, [this, weak = std::weak_ptr(runner)](const absl::StatusOr<KeySpace>& space) {
+    if (const std::shared_ptr<Runner> waiting = weak.lock())
+      space.ok() ? admit(*waiting, *space) : refuse(*waiting, std::string(space.status().message()));
+  });
 }
 
 void EntryServer::admit(Runner& runner, const KeySpace& space) {

@@ -14,7 +14,8 @@ namespace keyspan::warden {
 
 struct KeySpace {
   sysv::KeySpaceId id = sysv::kDefaultSpace;
-  std::string name;  // empty for the default
+  std::string name;                 // empty for the default
+  std::shared_ptr<const void> use;  // the cluster counts the space as in use here while this is held
 };
 
 // Lets the kernel remember which key space a process is in. Each named space has a time namespace on this

@@ -47,7 +47,7 @@ struct Hooks {
 
   // The user of a `keyspan run` wants to enter a named key space. `done` is called as for `settle`.
   std::function<void(pid_t runner, const std::string& name,
-                     std::function<void(absl::StatusOr<sysv::KeySpaceId>)> done)>
+                     std::function<void(absl::StatusOr<KeySpace>)> done)>
       find_space;
 };
 

@@ -74,7 +74,7 @@ class Table final : public Machine {
       reminders_.take_back(origin);
       std::erase_if(unsure_, [&](const Call& call) { return call.from == origin; });
       std::erase_if(listings_, [&](const auto& listing) { return listing.first == origin; });
-      spaces_.sweeps().take_back(origin);
+      spaces_.expel(origin);
     }
     answer_listings(context);
     if (standing != Standing::Expelled || step.keeper != origin) assign_jobs(context);

@@ -52,19 +52,24 @@ struct SpaceRecord {
 // A request to the SpaceDirectory.
 struct SpaceCall {
   enum class Verb : uint8_t {
-    Enter,   // gives the id, and first makes the space for the caller if there is none
-    Create,  // gives the id, also of a space that `owner` has already
-    Allow,   // replaces the guests
-    Remove,  // gives the id, once the objects are removed
-    List,    // the data is an encoded std::vector<SpaceRecord>, of those that the caller may enter
+    Enter,    // gives the id, of a new space if need be. The space is then in use until a Leave
+    Create,   // gives the id, also of a space that `owner` has already
+    Allow,    // replaces the guests
+    Remove,   // gives the id, once the objects are removed
+    List,     // the data is an encoded std::vector<SpaceRecord>, of those that the caller may enter
+    Release,  // ends the holder's hold, and has the space removed once it is unused
+    Leave,    // takes back `entries` of this node's Enters, whose programs have all ended
   };
 
   Verb verb = Verb::List;
   std::string name;
   uint32_t owner = 0;
   Guests guests;
+  std::string holder;  // with Create, begins a hold
+  KeySpaceId space = kDefaultSpace;
+  uint64_t entries = 0;
 
-  KS_FIELDS(verb, name, owner, guests)
+  KS_FIELDS(verb, name, owner, guests, holder, space, entries)
 };
 
 // Both ends are in it.

@@ -36,32 +36,64 @@ void SpaceDirectory::call(const Call& call, const StepContext& context) {
   const auto& request = std::get<SpaceCall>(call.request);
   const Credentials& who = call.subject.credentials;
   if (request.verb == Verb::List) return context.reply(call, 0, list(who));
+  if (request.verb == Verb::Leave) {
+    leave(call.from, request);
+    return context.reply(call, 0);
+  }
   if (!is_space_name(request.name) || request.name == kDefaultSpaceName) return context.reply(call, -EINVAL);
   if (std::max(request.guests.users.size(), request.guests.groups.size()) > kMaxSpaceGuests)
     return context.reply(call, -E2BIG);
+  if (!request.holder.empty() && who.uid != kRoot) return context.reply(call, -EPERM);
 
   const auto named = ids_.find(request.name);
   SpaceRecord* space = named == ids_.end() ? nullptr : &spaces_.at(named->second);
   const bool reserved = is_reserved_name(request.name);
   if (request.verb == Verb::Create) {
     if (who.uid != kRoot && (reserved || request.owner != who.uid)) return context.reply(call, -EPERM);
-    if (space == nullptr) return context.reply(call, create(request.name, request.owner, who.uid));
-    return context.reply(call, space->owner == request.owner ? static_cast<int64_t>(space->id) : -EEXIST);
+    if (space == nullptr) return grant(call, create(request.name, request.owner, who.uid), context);
+    return grant(call, space->owner == request.owner ? static_cast<int64_t>(space->id) : -EEXIST, context);
   }
   if (space == nullptr) {
     const bool creates = request.verb == Verb::Enter && !reserved;
-    return context.reply(call, creates ? create(request.name, who.uid, who.uid) : -ENOENT);
+    return grant(call, creates ? create(request.name, who.uid, who.uid) : -ENOENT, context);
   }
   if (request.verb == Verb::Enter)
-    return context.reply(call, may_enter(*space, who) ? static_cast<int64_t>(space->id) : -EACCES);
+    return grant(call, may_enter(*space, who) ? static_cast<int64_t>(space->id) : -EACCES, context);
   if (!may_manage(*space, who)) return context.reply(call, -EACCES);
-  if (request.verb == Verb::Remove) {
-    removers_[space->id] = {call.from, call.id};
-    return remove(space->id);
+  if (request.verb == Verb::Remove) return remove_for(call, space->id);
+  if (request.verb == Verb::Release) {
+    SpaceUses& uses = uses_.at(space->id);
+    uses.release(request.holder);
+    return uses.is_due_for_removal() ? remove_for(call, space->id) : context.reply(call, 0);
   }
   if (request.verb != Verb::Allow) return context.reply(call, -EINVAL);
   space->guests = request.guests;
   context.reply(call, 0);
+}
+
+// Answers an Enter or a Create with an id or -errno.
+void SpaceDirectory::grant(const Call& call, int64_t id, const StepContext& context) {
+  const auto& request = std::get<SpaceCall>(call.request);
+  if (id > 0 && request.verb == Verb::Enter) uses_.at(id).enter(call.from);
+  if (id > 0 && !request.holder.empty()) uses_.at(id).hold(request.holder, call.from);
+  context.reply(call, id);
+}
+
+void SpaceDirectory::leave(const Origin& node, const SpaceCall& request) {
+  const auto uses = uses_.find(request.space);
+  if (uses == uses_.end()) return;
+  uses->second.leave(node, request.entries);
+  if (uses->second.is_due_for_removal()) remove(request.space);
+}
+
+void SpaceDirectory::expel(const Origin& node) {
+  sweeps_.take_back(node);
+  std::vector<KeySpaceId> due;
+  for (auto& [id, uses] : uses_) {
+    uses.expel(node);
+    if (uses.is_due_for_removal()) due.push_back(id);
+  }
+  for (const KeySpaceId id : due) remove(id);
 }
 
 void SpaceDirectory::on_swept(const Origin& keeper, const Swept& swept, const StepContext& context) {
@@ -89,12 +121,20 @@ int64_t SpaceDirectory::create(const std::string& name, uint32_t owner, uint32_t
   }
   ids_[name] = ++last_id_;
   spaces_[last_id_] = {last_id_, name, owner, creator, {}};
+  uses_[last_id_] = {};
   return static_cast<int64_t>(last_id_);
+}
+
+// The call is answered once the objects are gone.
+void SpaceDirectory::remove_for(const Call& call, KeySpaceId id) {
+  removers_[id] = {call.from, call.id};
+  remove(id);
 }
 
 void SpaceDirectory::remove(KeySpaceId id) {
   const SpaceRecord space = std::move(spaces_.extract(id).mapped());
   ids_.erase(space.name);
+  uses_.erase(id);
   if (space.creator != kRoot) {
     if (--made_by_[space.creator] == 0) made_by_.erase(space.creator);
     --made_by_users_;

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include "sysv/home/keeper_jobs.h"
+#include "sysv/keyspaces/space_uses.h"
 
 namespace keyspan::sysv {
 
@@ -18,21 +19,26 @@ class SpaceDirectory {
 
   void call(const Call& call, const StepContext& context);
   void on_swept(const Origin& keeper, const Swept& swept, const StepContext& context);
+  void expel(const Origin& node);
 
   std::vector<SpaceRange> removed() const;
 
   KeeperJobs<Sweep>& sweeps() { return sweeps_; }
 
-  KS_FIELDS(last_id_, ids_, spaces_, made_by_, made_by_users_, sweeps_, removers_)
+  KS_FIELDS(last_id_, ids_, spaces_, uses_, made_by_, made_by_users_, sweeps_, removers_)
 
  private:
+  void grant(const Call& call, int64_t id, const StepContext& context);
+  void leave(const Origin& node, const SpaceCall& request);
   int64_t create(const std::string& name, uint32_t owner, uint32_t creator);
+  void remove_for(const Call& call, KeySpaceId id);
   void remove(KeySpaceId id);
   Bytes list(const Credentials& who) const;
 
   KeySpaceId last_id_;
   absl::btree_map<std::string, KeySpaceId> ids_;
   absl::btree_map<KeySpaceId, SpaceRecord> spaces_;
+  absl::btree_map<KeySpaceId, SpaceUses> uses_;  // of the same spaces
   absl::btree_map<uint32_t, uint32_t> made_by_;  // how many, by creator
   uint32_t made_by_users_ = 0;
   KeeperJobs<Sweep> sweeps_;

@@ -179,6 +179,38 @@ TEST_F(Spaces, RemovalOutlivesItsAskerAndItsKeeper) {
   EXPECT_EQ(objects(), 0);
 }
 
+TEST_F(Spaces, AReleasedOneStaysUntilEveryEntryIsTakenBack) {
+  const Credentials ada = enter("a");
+  make(ada, Kind::Set);
+  const SpaceCall leave{.verb = Verb::Leave, .space = ada.space, .entries = 1};
+  EXPECT_EQ(ask(kBob, {Verb::Release, "a"}), -EACCES);
+  EXPECT_EQ(ask(kAda, {Verb::Release, "a"}), 0);
+  call(ada, SpaceCall{Verb::Enter, "a"}, 2);
+  enter("a");  // the first Leave was sent before this one's answer came
+  for (const int node : {1, 2, 1}) {
+    EXPECT_EQ(objects(), 1);
+    call({}, leave, node);
+  }
+  EXPECT_EQ(objects(), 0);
+  EXPECT_EQ(ask(0, leave), 0);
+}
+
+TEST_F(Spaces, AnExpelledKeepersEntriesAndHoldsEndButOnlyAReleasedOneGoes) {
+  for (const char* name : {"a", "b"}) {
+    make(enter(name), Kind::Set);
+    call({}, SpaceCall{.verb = Verb::Leave, .space = enter(name).space, .entries = 2});
+    call({}, SpaceCall{Verb::Enter, name}, 0);
+    call({}, SpaceCall{Verb::Create, name, kAda, {}, "job"}, 0);
+  }
+  EXPECT_EQ(ask(kAda, {Verb::Release, "a", 0, {}, "job"}), -EPERM);
+  EXPECT_EQ(ask(kAda, {Verb::Release, "a"}), 0);
+  EXPECT_EQ(objects(), 2);
+  c.set_standing(0, Standing::Expelled);
+  c.settle();
+  EXPECT_EQ(ask(kAda, {Verb::Release, "a"}), -ENOENT);
+  EXPECT_EQ(objects(), 1);
+}
+
 TEST_F(Spaces, TheyEndWithTheirDirectory) {
   const Credentials old = enter("a");
   int32_t key = 1;

@@ -21,6 +21,9 @@ namespace keyspan::enter {
 
 inline constexpr char kVariableShield = '_';
 
+// The Slurm job in which the key space was chosen, by the task prolog or by --space.
+inline constexpr char kChosenInJobVariable[] = "KEYSPAN_SLURM_JOB";
+
 // The modes. A program that starts off the node gets an IPC namespace in which no object can be made.
 inline constexpr std::string_view kOnNode = "on-node";
 inline constexpr std::string_view kOnNodeIfServing = "on-node-if-serving";

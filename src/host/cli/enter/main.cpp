@@ -110,11 +110,18 @@ std::string_view callers_variable(std::string_view name) {
   return value != nullptr ? value : "";
 }
 
+// An salloc inherits no space, or that of the job in which it runs.
+bool may_be_sallocs_command(std::string_view job, std::string_view space) {
+  if (space.empty()) return callers_variable("SLURM_TASK_PID").empty();
+  return space.starts_with("slurm:") && space.substr(0, space.find('.')) != fmt::format("slurm:{}", job) &&
+         callers_variable(kChosenInJobVariable) != job;
+}
+
 // Slurm's task prolog names a task's space, but salloc's own command is no task. Its srun would go to the
-// job's space and its ssh to the default one, so no choice that is made here would keep the job together.
-void refuse_job_without_space(const char* run_dir) {
+// job's space and its ssh to another, so no choice that is made here would keep the job together.
+void refuse_job_without_space(const char* run_dir, std::string_view space) {
   const std::string_view job = callers_variable("SLURM_JOB_ID");
-  if (job.empty() || !callers_variable("SLURM_TASK_PID").empty()) return;
+  if (job.empty() || !may_be_sallocs_command(job, space)) return;
   try {
     ask_to_enter(run_dir, fmt::format("slurm:{}", job));
   } catch (const std::runtime_error& error) {
@@ -130,7 +137,7 @@ Admission admission_or_off_node(const Request& request) {
   if (request.mode == kOffNode) run_off_node(request);
   try {
     const std::string_view space = callers_variable(warden::kSpaceVariable);
-    if (space.empty() && request.mode == kOnNode) refuse_job_without_space(request.run_dir);
+    if (request.mode == kOnNode) refuse_job_without_space(request.run_dir, space);
     return ask_to_enter(request.run_dir, space);
   } catch (const std::exception& error) {
     if (request.mode != kOnNodeIfServing) throw;
