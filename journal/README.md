@@ -308,6 +308,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md), and an accoun
 | [listing-stalls-agent](bugs/listing-stalls-agent.md) | Listing many objects froze or expelled the node |
 | [long-queue-cascade](bugs/long-queue-cascade.md) | Dropping a copy of a very long queue got the node suspected |
 | [long-queue-expels](bugs/long-queue-expels.md) | A node behind a lossless queue of 400 ms was expelled |
+| [lookups-miss-other-nodes](bugs/lookups-miss-other-nodes.md) | `pgrep`, `glob`, `tgkill` and pidfds took another node's process for dead |
 | [lost-list-hides-segments](bugs/lost-list-hides-segments.md) | A long list of lost pages left whole segments out |
 | [lost-page-stops-releases](bugs/lost-page-stops-releases.md) | A direct write that met a lost page held up a node's releases |
 | [lost-wakeup](bugs/lost-wakeup.md) | A futex sleeper on another node was never woken |
@@ -332,8 +333,10 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md), and an accoun
 | [odd-settings-outlive-their-node](bugs/odd-settings-outlive-their-node.md) | One machine's wrong setting kept every node out, even after it was corrected |
 | [old-spawn-skips-shell](bugs/old-spawn-skips-shell.md) | An old program's `posix_spawn` of a script without `#!` gave ENOEXEC |
 | [old-stat-recurses](bugs/old-stat-recurses.md) | A library's old `stat` stub recursed until the stack ran out |
+| [one-parent-for-all-jobs](bugs/one-parent-for-all-jobs.md) | Every job's first program had the same parent |
 | [one-thread-keeps-a-mutex](bugs/one-thread-keeps-a-mutex.md) | A worker that retook a mutex at once kept it from other nodes |
 | [orphan-never-learns](bugs/orphan-never-learns.md) | A first program never saw its launcher end |
+| [outside-process-splits](bugs/outside-process-splits.md) | A process that started outside Keyspan got its machine's own objects, in silence |
 | [own-death-signal-never-comes](bugs/own-death-signal-never-comes.md) | A first program's own `PR_SET_PDEATHSIG` does not fire when its launcher ends |
 | [own-exit-late-call](bugs/own-exit-late-call.md) | A dead process's msgrcv took a message that was sent after its end |
 | [own-group-signal-still-twice](bugs/own-group-signal-still-twice.md) | A program in a process group of its own gets a scheduler's signal twice |

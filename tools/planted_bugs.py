@@ -96,7 +96,7 @@ BUGS = {
         "entry->object.header.id >= 0",
     ),
     "removed-space-stays-open": Bug("closed_.add(spaces);", ""),
-    "sweep-dies-with-keeper": Bug("spaces_.sweeps().take_back(origin);", ""),
+    "sweep-dies-with-keeper": Bug("sweeps_.take_back(node);", ""),
     "no-seal": Bug(
         "shard.epoch == epoch && shard.sealed_for == 0",
         "shard.epoch == epoch",

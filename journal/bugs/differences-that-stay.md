@@ -3,6 +3,7 @@
 Each has a test that is expected to fail. These are arguments, except where a trial is named.
 
 ## one-parent-for-all-jobs
+This was [later fixed](one-parent-for-all-jobs.md) for most launchers.
 The tracer could give each outside parent an id, as it does process groups. But ranks that `mpirun` or `srun` starts have one parent on one machine, and a different daemon
 on each machine of a cluster. A key from `getppid` joins them today, and such ids would silently part them. Nothing on a node says which launchers stand for one parent. Key spaces already keep jobs apart.
 
@@ -13,8 +14,17 @@ This one was [fixed later](../decisions/one-key-for-one-path.md), and the argume
 formula on `st_ino` would still differ, and no longer agree with `ftok`. Two machines' files are two files, and no rule serves both uses.
 
 ## listings-miss-other-nodes
+The common tools [now warn](lookups-miss-other-nodes.md).
 A full listing makes `pkill NAME` and `killall` in any node's clean-up script reach every machine, which no 0.4.0 site expects. Each `ps` would also fetch every process of the cluster, and wait for any node that is
 down. That is a new feature with its own failures. A lookup by pid works.
+
+## Group numbers coincide
+Two outside groups on different machines get one number once in 500 million. A machine's index and a pid need 33 bits, and a positive `pid_t` has 31, so no formula is exact. A table on each node could hand out numbers from its pid range.
+But the nodes of a local cluster share a machine, so one shell's group would get a number on each, and a key made from it would split every time. That trades a rare fault for a certain one, so it was not built. Chance gives it no test.
+
+## Two jobs, same keys
+Two jobs in the default space share objects, exactly as on Linux. Parting them, or warning, takes a test for "one job", and there is none: a master, its workers and a later monitor can come from different users, logins and machines, and are meant to meet.
+Where a scheduler does define a job, its scripts give each one a space.
 
 ## hidden-wake
 A seccomp filter sees only a call's number, arguments and address. Reporting every shared `FUTEX_WAKE` would include libc's, in every program, and would expose them to

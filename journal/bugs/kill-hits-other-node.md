@@ -29,6 +29,8 @@ pids, and at most 25,000. While a node has an idle program, init looks every 8 m
 - The spare pids last half a millisecond at 250,000 a second, and a fork that fails moves the cursor too. So this is still [a race](../decisions/pid-ranges.md), which a full node can lose if several cores retry forks without a pause.
 - Root can ask `clone3` for any pid. The expected failure in `TestANodeWithNoPidsLeft` does so, to stand for all three.
 
+Init could kill each task outside the range, which would be loud. We did not build that. A signal's relay bears another node's pid on purpose, and killing one stray thread ends a whole program that may be right. Such a process's first call is already refused, with a message.
+
 These ways to refuse a fork were given up:
 
 | Way | Obstacle |

@@ -10,4 +10,17 @@ The model tester `t3-clients` found it. With 2,100 live tasks on a node, each fo
 
 **Cost.** A rewind looks at the whole range, not half. So that a full node's cursor is watched no less, init looks again at once after one.
 
-**What stays** is `pids-come-back-soon`: 2,000 forks on an idle node. Linux has 4,194,304 pids, and a node's range must be fixed before the cluster's size is known, so 1,048 nodes get 4,000 each. No rule within a range can reach 32,768. A cluster of 150 can set `pids_per_node` to 27,000.
+## More of a large range goes round
+
+Init kept up to 25,000 pids in reserve, so that it could sleep for 100 ms. It now sleeps for at most 16 ms, which takes 4,000. So a range of 27,000, which allows 155 nodes, goes round in 23,000 forks where it took 13,500.
+A range of 37,000 allows 113 nodes, and passes Linux's 32,768. Init wakes more often on such a node, but still half as often as with the default. The test is `test_most_of_a_large_range_goes_round`.
+
+**What stays** is `pids-come-back-soon`: 2,000 forks with the default range. Linux has 4,194,304 pids, so above 128 nodes no division gives each 32,768. These were weighed and not built:
+
+| Option | Obstacle |
+|---|---|
+| A larger default | A cluster of over 155 nodes with default settings would stop admitting them, and a stored log's 4,000 would no longer match its agents' settings. |
+| Large ranges that shrink as nodes join | A live process cannot give its pid back. |
+| Large ranges for the first nodes only | The rest would get fewer than the 4,000 tasks that the manual promises. |
+| A warning at each rewind | Every shell loop would get it. |
+| A warning for a message older than the process whose pid is its type | Shot numbers and pids overlap, so right programs would get it. A stale pid in a segment cannot be seen at all. |

@@ -3,12 +3,14 @@
 #include <dirent.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <glob.h>
 #include <pthread.h>
 #include <sched.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/pidfd.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -61,6 +63,17 @@ static int fails(const char* way, const char* name) {
   WAY(getpriority, -1, PRIO_PROCESS, pid);
   WAY(sched_getscheduler, -1, pid);
   WAY(sched_getparam, -1, pid, &parameters);
+  WAY(tgkill, -1, pid, pid, 0);
+  WAY(pidfd_open, -1, pid, 0);
+  if (strcmp(way, "syscall-tgkill") == 0) return syscall(SYS_tgkill, pid, pid, 0) == -1;
+  if (strcmp(way, "syscall-pidfd_open") == 0) return syscall(SYS_pidfd_open, pid, 0) == -1;
+  if (strcmp(way, "signal-thread") == 0) return tgkill(pid, pid, SIGURG) == -1;
+  if (strcmp(way, "glob") == 0) {
+    glob_t found;
+    const int result = glob(path, 0, NULL, &found);
+    errno = ENOENT;
+    return result != 0;
+  }
   if (strcmp(way, "syscall-access") == 0) return syscall(SYS_access, path, F_OK) == -1;
   abort();
 }

@@ -95,6 +95,30 @@ def test_the_scheduler_gives_one_message_for_the_living(cluster, holder, dead, w
         assert (done.stdout, done.stderr) == (f"{error}\n" * 2, "")
 
 
+@pytest.mark.parametrize("program", [DYNAMIC, STATIC], ids=lambda path: path.name)
+@pytest.mark.parametrize("door", ["", "syscall-"])
+@pytest.mark.parametrize("way, elsewhere", [("tgkill", 0), ("pidfd_open", errno.ENOSYS)])
+def test_a_call_that_needs_the_targets_kernel_says_dead_only_of_the_dead(cluster, holder, dead, program, door, way, elsewhere):
+    for node, pid, error in [(0, holder, elsewhere), (1, holder, 0), (0, dead, errno.ESRCH), (1, dead, errno.ESRCH)]:
+        done = cluster.run(node, [program, door + way, pid])
+        assert (done.stdout, done.stderr) == (f"{error}\n" * 2, "")
+
+
+def test_a_signal_for_a_thread_of_another_node_is_refused(cluster, holder):
+    done = cluster.run(0, [DYNAMIC, "signal-thread", holder])
+    assert done.stdout == f"{errno.EPERM}\n" * 2
+    assert_told(done, holder)
+    assert cluster.run(1, [DYNAMIC, "signal-thread", holder]).stdout == "0\n" * 2
+
+
+@pytest.mark.parametrize("program", [DYNAMIC, STATIC], ids=lambda path: path.name)
+@pytest.mark.parametrize("rest", ["", "/status", "/stat*"])
+def test_glob_finds_the_living_and_not_the_dead(cluster, holder, dead, program, rest):
+    for pid, error in [(holder, 0), (dead, errno.ENOENT)]:
+        done = cluster.run(0, [program, "glob", pid + rest])
+        assert (done.stdout, done.stderr) == (f"{error}\n" * 2, "")
+
+
 @pytest.mark.parametrize("name", ["0{}", "{}x", "{}00000000000000", "-{}", "self/{}", "../dev/{}"])
 def test_a_name_that_linux_lacks_too(cluster, holder, name):
     done = cluster.run(0, [DYNAMIC, "stat", name.format(holder)])

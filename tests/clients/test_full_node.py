@@ -141,6 +141,13 @@ def test_pids_go_round_beside_a_lower_half_that_is_full(cluster):
     assert shortest_return(cluster, live, PIDS) > (PIDS - live) // 3
 
 
+def test_most_of_a_large_range_goes_round(tmp_path):
+    (tmp_path / "config.toml").write_text("pids_per_node = 14000\n")
+    with LocalCluster(1, ["--config", tmp_path / "config.toml"]) as cluster:
+        script = "import threading\nfor _ in range(9000): thread = threading.Thread(); thread.start(); thread.join(); print(thread.native_id)"
+        assert len(set(cluster.run(0, ["/usr/bin/python3", "-c", script]).stdout.split())) == 9000
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: pids-come-back-soon")
 def test_no_pid_comes_back_before_linuxs_smallest_round():
     with LocalCluster(3) as cluster:

@@ -22,13 +22,6 @@ def test_a_listing_of_processes_has_those_of_other_nodes(cluster):
     assert pid in cluster.run(0, ["ls", "/proc"]).stdout.split()
 
 
-@known("one-parent-for-all-jobs")
-def test_programs_of_different_parents_get_different_getppid(cluster):
-    command = cluster.command(0, ["perl", "-e", "print getppid"])
-    direct = subprocess.check_output(command)
-    assert direct != subprocess.check_output(["sh", "-c", '"$@"; true', "sh", *command])
-
-
 @known("first-inline-call-eintr")
 def test_a_first_inline_call_that_cannot_sleep_gives_no_eintr(cluster):
     for _ in range(20):

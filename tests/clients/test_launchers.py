@@ -17,21 +17,52 @@ PIPES = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
 def first_and_last_words_of_orphan(command):
     with subprocess.Popen(["sh", "-c", '"$@"; true', "sh", *command], **PIPES) as launcher:
         first = launcher.stdout.readline()
+        parent = first.split()[0]
+        assert int(parent) in range(1 << 22, 1 << 23)
         launcher.kill()
         launcher.wait()
         launcher.stdin.close()
-        return first, launcher.stdout.read()
+        return first.replace(parent, "PARENT"), launcher.stdout.read()
 
 
 @pytest.mark.parametrize("linking", ["", "-static"])
 def test_a_program_sees_that_its_launcher_has_ended(cluster, linking):
     seen = first_and_last_words_of_orphan(cluster.command(0, [f"{DEPENDANT}{linking}"]))
-    assert seen == ("4194304 0\n", f"1 {errno.ESRCH}\n")
+    assert seen == ("PARENT 0\n", f"1 {errno.ESRCH}\n")
+
+
+def parent_of(cluster, node, variables="", script=False):
+    """What getppid gives under a launcher of its own, which sets `variables`, and perhaps under a script as well."""
+    launcher = ["sh", "-c", f'{variables} "$@"; true', "sh"]
+    between = ["sh", "-c", '"$@"; true', "sh"] if script else []
+    return subprocess.check_output([*launcher, *between, *cluster.command(node, [DEPENDANT])], input=b"").split()[0]
+
+
+def test_programs_have_one_parent_only_if_one_process_started_them(cluster):
+    siblings = {cluster.run(node, [f"{DEPENDANT}{linking}"], input="").stdout.split()[0].encode() for node in (0, 1) for linking in ("", "-static")}
+    assert len(siblings) == 1
+    assert len(siblings | {parent_of(cluster, 0), parent_of(cluster, 0)}) == 3
+
+
+@pytest.mark.parametrize("start", ["SLURM_JOB_ID=5 SLURM_STEP_ID={}", "SLURM_JOB_ID={} SLURM_STEP_ID=0", "PMIX_NAMESPACE=prterun@{}"])
+def test_the_daemons_of_one_parallel_start_are_one_parent(cluster, start):
+    first, second = ({parent_of(cluster, rank, f"PMI_RANK={rank} {start.format(number)}") for rank in (0, 1)} for number in (1, 2))
+    assert len(first) == len(second) == 1 and first != second
+    assert len({parent_of(cluster, rank, start.format(1), script=True) for rank in (0, 1)}) == 2
+
+
+def test_so_are_those_of_a_launcher_that_names_only_ranks(cluster):
+    assert parent_of(cluster, 0, "PMI_RANK=0") == parent_of(cluster, 1, "PMI_RANK=1")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: one-parent-for-mpich-jobs")
+def test_two_starts_of_such_a_launcher_are_two_parents(cluster):
+    assert parent_of(cluster, 0, "PMI_RANK=0") != parent_of(cluster, 0, "PMI_RANK=0")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: own-death-signal-never-comes")
 def test_a_program_gets_the_signal_that_it_asked_for_at_its_launchers_end(cluster):
-    assert first_and_last_words_of_orphan(cluster.command(0, [DEPENDANT, "asks"])) == ("4194304 0\n", "")
+    assert first_and_last_words_of_orphan(cluster.command(0, [DEPENDANT, "asks"])) == ("PARENT 0\n", "")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: own-death-signal-never-comes")

@@ -159,7 +159,10 @@ void Agent::serve(PidRange pids) {
   devices_ = std::make_unique<devices::Translator>(loop_, *node_.caller(), run_dir_);
   server_->set_freeze_probe([this] { return warden_->frozen(); });
   server_->set_device_finder(std::bind_front(&devices::Translator::translate, devices_.get()));
-  server_->set_signal_router(std::bind_front(&RemoteKill::send, &remote_kill_));
+  server_->set_signal_router([this](const programs::Signal& signal, std::function<void(int)> done) {
+    if (ProgramSearch::is_request(signal)) return diagnosis_.program_search().ask(signal, done);
+    remote_kill_.send(signal, std::move(done));
+  });
   pager_.begin(*server_, *node_.caller());
   profiler_ = std::make_unique<profile::Profiler>(loop_, *server_, pager_, [this](sysv::KeySpaceId space) {
     return warden_->space_tags().name_of(space);
@@ -307,6 +310,7 @@ void Agent::end_incarnation() {
   unserved_.reset();
   serve_at_ = kNever;
   node_.programs_gone();
+  outside_keys_.forget_calls();
   killing_ = programs_gone_ = incarnation_is_over_ = false;
   if (ending_) check_leaving_at_ = Time::min();
 }

@@ -13,6 +13,7 @@
 #include "agent/key_spaces.h"
 #include "agent/memory_watch.h"
 #include "agent/orphans.h"
+#include "agent/outside_keys.h"
 #include "agent/remote_kill.h"
 #include "agent/remote_wake.h"
 #include "base/debris.h"
@@ -99,6 +100,7 @@ class Agent final : public os::Task, node::Host {
   node::Node node_;
   ProcMirror proc_mirror_{loop_, run_dir_};
   RemoteKill remote_kill_{node_, proc_mirror_, server_, warden_};
+  OutsideKeys outside_keys_{loop_, node_};
   RemoteWake remote_wake_{node_, pager_};
   Diagnosis diagnosis_{*this};
   Broadcast broadcast_;

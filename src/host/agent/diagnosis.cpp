@@ -143,6 +143,7 @@ void Diagnosis::answer(const Json& question, const Reply& reply) {
   if (command == "revive")
     return agent_.pager().revive(question.at("segment"), [reply] { reply(Json::object()); });
   if (command == "callers") return reply(callers(*agent_.server(), user));
+  if (command == "programs") return reply(program_search_.answer(question));
   const auto send = [reply](const profile::Window& window) { reply({{"processes", window}}); };
   if (!agent_.profiler()->record(user, question.at("window_ms").get<int>() * 1ms, send))
     reply(Json::object());

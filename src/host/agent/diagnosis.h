@@ -1,6 +1,7 @@
 #pragma once
 
 #include "admin/server.h"
+#include "agent/program_search.h"
 #include "agent/turns.h"
 
 namespace keyspan::agent {
@@ -22,12 +23,15 @@ class Diagnosis {
   // This node's answer to a question that serve() has put to all.
   void answer(const Json& question, const Reply& reply);
 
+  ProgramSearch& program_search() { return program_search_; }
+
  private:
   void list_objects(const Json& request, uint32_t user, const Reply& reply);
   void list_pages(uint32_t user, Duration patience, const Reply& reply);
   void ask_every_node(const Json& question, Duration patience, const Reply& reply);
 
   Agent& agent_;
+  ProgramSearch program_search_{agent_};
   Turns turns_{8};  // each request goes to every shard or node
 };
 

@@ -125,12 +125,15 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
       return {.before = true};
     case SYS_kill:
       return {.before = static_cast<pid_t>(call.arguments[0]) != 0};
+    case SYS_tgkill:
+      return {.before = static_cast<int>(call.arguments[2]) == 0};
     case SYS_setpgid:
       return {.before = shim::is_outside_id(call.arguments[1])};
     case SYS_ioctl: {
       const uint32_t request = call.arguments[1];
       return {.before = request == TIOCGPGRP || request == TIOCSPGRP || request == TIOCGSID};
     }
+    case SYS_pidfd_open:
     case SYS_getpgrp:
     case SYS_getpgid:
     case SYS_getsid:

@@ -12,13 +12,6 @@
 namespace keyspan::tracer {
 namespace {
 
-// Machines that were made from one image give their jobs the same pids.
-uint32_t offset_of_machine() {
-  uint32_t offset = 0;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> std::hex >> offset;
-  return offset;
-}
-
 // Of the thread's terminal.
 pid_t foreground_group(pid_t thread) {
   const std::string line = os::read_proc(thread, "stat");
@@ -36,6 +29,12 @@ pid_t group_led_by_parent(pid_t thread) {
 }
 
 }  // namespace
+
+uint32_t offset_of_machine() {
+  uint32_t offset = 0;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> std::hex >> offset;
+  return offset;
+}
 
 long outside_id(pid_t thread, shim::Circle circle, pid_t pid) {
   const pid_t subject = pid == 0 ? thread : os::ThreadIds(os::open_proc(thread, "ns/pid")).find(pid);

@@ -6,7 +6,8 @@
 
 namespace keyspan::tracer {
 
-void watch_launcher(pid_t launcher);
+// `id` is what the program knows it by.
+void watch_launcher(pid_t launcher, pid_t id);
 
 // What getppid gives in place of the kernel's 0.
 pid_t outside_parent();

@@ -59,6 +59,8 @@ constexpr Route kFromExecutables[] = {
     {SYS_execveat},
     {SYS_wait4},
     {SYS_waitid},
+    {SYS_pidfd_open},
+    {SYS_tgkill, {{2, kAll, 0}}},  // runtimes send their own threads other signals all the time
     {SYS_getpgid},
     {SYS_getsid},
     {SYS_getpgrp},

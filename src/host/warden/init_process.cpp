@@ -25,8 +25,8 @@ namespace {
 // it again before the pids that are left could run out at this rate, and sooner while they are being taken.
 constexpr Duration kFastestPid = 4us;
 constexpr Duration kShortestNap = 500us;
-constexpr Duration kLongestNap = 100ms;
-constexpr uint32_t kBusyPids = 32;  // taken during one nap
+constexpr Duration kLongestNap = 16ms;  // a longer one would keep more of a large range in reserve
+constexpr uint32_t kBusyPids = 32;      // taken during one nap
 constexpr uint32_t kLooksPerCount = 256;
 
 class PidCursor {

@@ -23,10 +23,12 @@ os::Fd make_time_namespace() {
 }
 
 // 0 if the thread has ended.
-ino_t time_namespace_of(pid_t thread) {
+ino_t inode_at(int folder, const std::string& path) {
   struct stat status{};
-  return stat(fmt::format("/proc/{}/ns/time", thread).c_str(), &status) == 0 ? status.st_ino : 0;
+  return fstatat(folder, path.c_str(), &status, 0) == 0 ? status.st_ino : 0;
 }
+
+ino_t time_namespace_of(pid_t thread) { return inode_at(AT_FDCWD, fmt::format("/proc/{}/ns/time", thread)); }
 
 }  // namespace
 
@@ -44,9 +46,15 @@ std::shared_ptr<const SpaceTags::Tag> SpaceTags::tag_for(const KeySpace& space) 
 }
 
 absl::StatusOr<KeySpace> SpaceTags::space_of(pid_t thread) const {
-  if (tags_.empty()) return KeySpace();
+  return tags_.empty() ? KeySpace() : space_with(time_namespace_of(thread));
+}
+
+absl::StatusOr<KeySpace> SpaceTags::space_of(int proc, pid_t process) const {
+  return tags_.empty() ? KeySpace() : space_with(inode_at(proc, fmt::format("{}/ns/time", process)));
+}
+
+absl::StatusOr<KeySpace> SpaceTags::space_with(ino_t inode) const {
   static const ino_t machines = time_namespace_of(getpid());
-  const ino_t inode = time_namespace_of(thread);
   if (inode == 0) return absl::NotFoundError("the process has ended");
   if (inode == machines) return KeySpace();
   if (const auto found = tags_.find(inode); found != tags_.end()) {

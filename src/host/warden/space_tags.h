@@ -35,10 +35,15 @@ class SpaceTags {
   // NotFound if the thread has ended. Any other error's message is for its user.
   absl::StatusOr<KeySpace> space_of(pid_t thread) const;
 
+  // The same, for a process as the /proc with this descriptor numbers it.
+  absl::StatusOr<KeySpace> space_of(int proc, pid_t process) const;
+
   // Empty if no process of this node is in it.
   std::string name_of(sysv::KeySpaceId space) const;
 
  private:
+  absl::StatusOr<KeySpace> space_with(ino_t inode) const;
+
   std::map<ino_t, std::weak_ptr<const Tag>> tags_;  // empty until the first is made, and never again
 };
 

@@ -46,6 +46,12 @@ struct Admission {
   std::string shim;
 };
 
+// Empty if it is not set. It works until the program's environment is restored.
+std::string_view callers_variable(std::string_view name);
+
+// What the program's getppid is to give for the process that started `keyspan run`.
+pid_t launchers_id();
+
 // Those of the caller's `claimed` ambient capabilities that its child `voucher` shows it had. Ends that
 // child.
 uint64_t prove_ambient(uint64_t claimed, pid_t voucher);
@@ -89,7 +95,7 @@ Helper start_tracer(Admission& admission);
 
 // Sends the System V calls that escape the shim to the tracer. Needs CAP_SYS_ADMIN, in return for which
 // setuid programs keep working.
-void install_filter(const os::Fd& tracer, pid_t launcher);
+void install_filter(const os::Fd& tracer, pid_t launcher, pid_t launchers_id);
 
 // Starts a sibling of the program in the caller's process group. By it supervise tells a signal for the group
 // or for all of a job's processes, which the program has too, from one for the caller alone.

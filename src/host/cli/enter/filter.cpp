@@ -28,6 +28,7 @@ constexpr char kFailure[] = "cannot install the seccomp filter (the kernel needs
 struct Origin {
   uid_t user;
   pid_t launcher;
+  pid_t launchers_id;
 };
 
 // Returns the listener, or -1.
@@ -55,7 +56,7 @@ void trace(int socket, const os::Fd& events, const os::Fd& lifeline) {
   std::array<os::Fd, 2> given;
   Origin origin{};
   if (poll(&runner, 1, -1) > 0 && os::receive_packet(socket, &origin, sizeof origin, given) > 0) {
-    tracer::watch_launcher(origin.launcher);
+    tracer::watch_launcher(origin.launcher, origin.launchers_id);
     const auto on_hang_up = [&] { kill_program(given[0], origin.user); };
     if (given[1]) {
       tracer::serve(given[1], events, socket, on_hang_up);
@@ -107,7 +108,7 @@ void become_tracer() {
                 [&given](int socket) { trace(socket, given[1], given[2]); });
 }
 
-void install_filter(const os::Fd& tracer, pid_t launcher) {
+void install_filter(const os::Fd& tracer, pid_t launcher, pid_t launchers_id) {
   const os::Fd listener(load(tracer::filter()));
   if (!listener && errno == EBUSY) {
     // Under an outer `keyspan run`, whose filter refuses io_uring, its tracer serves this program too.
@@ -118,7 +119,7 @@ void install_filter(const os::Fd& tracer, pid_t launcher) {
   }
   const os::Fd program(os::must(os::open_pidfd(getpid()), "cannot open a pidfd"));
   const std::array given{program.get(), listener.get()};
-  const Origin origin{getuid(), launcher};
+  const Origin origin{getuid(), launcher, launchers_id};
   os::must(os::send_packet(tracer.get(), &origin, sizeof origin, std::span(given).first(listener ? 2 : 1))
                ? 0
                : -1,

@@ -27,6 +27,7 @@ struct Request {
   unsigned long persona;
   uint64_t ambient;
   pid_t parent;
+  pid_t parent_id;   // as the program is to know it
   int death_signal;  // for the parent's death, or 0
   char** command;    // the file to run, then its argv
 };
@@ -105,11 +106,6 @@ void restore_stack_limit(rlim_t soft) {
   execute(request);
 }
 
-std::string_view callers_variable(std::string_view name) {
-  const char* value = getenv(fmt::format("{}{}", kVariableShield, name).c_str());
-  return value != nullptr ? value : "";
-}
-
 // An salloc inherits no space, or that of the job in which it runs.
 bool may_be_sallocs_command(std::string_view job, std::string_view space) {
   if (space.empty()) return callers_variable("SLURM_TASK_PID").empty();
@@ -149,7 +145,7 @@ Admission admission_or_off_node(const Request& request) {
 [[noreturn]] void become_program(const Request& request, const Admission& admission, const Signals& callers,
                                  const os::Fd& supervisor, const os::Fd& tracer, const os::Fd& gate) {
   mount_node_view(admission);
-  install_filter(tracer, request.parent);
+  install_filter(tracer, request.parent, request.parent_id);
   give_up_root(request);
 
   prctl(PR_SET_PDEATHSIG, SIGKILL);  // SIGKILL cannot be passed on in any other way
@@ -222,6 +218,7 @@ int main(int argc, char** argv) {
          .persona = strtoul(argv[5], nullptr, 10),
          .ambient = keyspan::enter::prove_ambient(strtoull(argv[6], nullptr, 10), atoi(argv[7])),
          .parent = atoi(argv[8]),
+         .parent_id = keyspan::enter::launchers_id(),
          .death_signal = atoi(argv[9]),
          .command = argv + 10});
   } catch (const std::exception& error) {

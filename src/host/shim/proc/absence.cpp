@@ -37,20 +37,8 @@ KS_NEXT(getpriority, int(int, id_t))
 KS_NEXT(sched_getscheduler, int(pid_t))
 KS_NEXT(sched_getparam, int(pid_t, sched_param*))
 
-// Tells the user, once a process, of a look at a live process that cannot be answered.
-void warn_of_look(pid_t pid) {
-  static constinit std::atomic<pid_t> told = 0;  // a pid, so that a child of fork is told too
-  const pid_t self = raw(SYS_getpid);
-  if (told.exchange(self) == self) return;
-  warn(
-      "this program asked for something that only a process's own node can tell, and may take that process "
-      "for "
-      "dead. It is alive on another node, as kill(pid, 0) and /proc/PID/stat show. The pid is ",
-      NumberedPath("", pid).text);
-}
-
 int reviewed_for(pid_t pid, int result) {
-  if (result == -1 && errno == ESRCH && pid < kOutsideParent && lives_elsewhere(pid)) warn_of_look(pid);
+  if (result == -1 && errno == ESRCH && pid < kFirstOutsideParent && lives_elsewhere(pid)) warn_of_look(pid);
   return result;
 }
 
@@ -68,6 +56,17 @@ int open_on_any_node(int folder, const char* path, Call call) {
 }
 
 }  // namespace
+
+void warn_of_look(pid_t pid) {
+  static constinit std::atomic<pid_t> told = 0;  // a pid, so that a child of fork is told too
+  const pid_t self = raw(SYS_getpid);
+  if (told.exchange(self) == self) return;
+  warn(
+      "this program asked for something that only a process's own node can tell, and may take that process "
+      "for "
+      "dead. It is alive on another node, as kill(pid, 0) and /proc/PID/stat show. The pid is ",
+      NumberedPath("", pid).text);
+}
 
 std::string_view take_name(const char*& path) {
   const char* start = path;

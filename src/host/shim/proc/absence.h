@@ -24,6 +24,9 @@ struct Mirrored {
   char path[64] = {};
 };
 
+// Tells the user, once a process, of a look at a live process that cannot be answered.
+void warn_of_look(pid_t pid);
+
 // Takes the first name from a path, and the slashes after it.
 std::string_view take_name(const char*& path);
 

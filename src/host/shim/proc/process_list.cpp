@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "shim/proc/absence.h"
+#include "shim/proc/searches.h"
 #include "shim/process/process.h"
 #include "shim/runtime/kernel.h"
 #include "shim/runtime/next.h"
@@ -58,6 +59,11 @@ constinit std::atomic<DIR*> listing = nullptr;
 constinit Numbers unlisted;
 constinit dirent added{};
 
+// pidof changes to the folder first.
+bool names_proc(std::string_view path) {
+  return path == "/proc" || path == "/proc/" || (path == "." && is_proc(AT_FDCWD, "."));
+}
+
 bool is_passing_relay(DIR* folder, const dirent& entry) {
   const pid_t pid = pid_named(entry.d_name);
   return pid != 0 && !has_own_task(pid) && is_proc(dirfd(folder), ".") && is_elsewhere(pid);
@@ -72,6 +78,7 @@ dirent* next_elsewhere(DIR* folder) {
     std::memcpy(added.d_name, number.data(), number.size());
     return &added;
   }
+  if (arguments != nullptr) warn_of_missed_programs(arguments - 1);
   return nullptr;
 }
 
@@ -79,8 +86,7 @@ dirent* next_elsewhere(DIR* folder) {
 
 KS_REPLACE(DIR*, opendir, const char* path) {
   DIR* folder = on_any_node(AT_FDCWD, path, next_opendir.get(), closedir);
-  if (folder != nullptr && (std::strcmp(path, "/proc") == 0 || std::strcmp(path, "/proc/") == 0))
-    listing = folder;
+  if (folder != nullptr && names_proc(path)) listing = folder;
   return folder;
 }
 

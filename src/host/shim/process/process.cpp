@@ -8,6 +8,8 @@
 #include <sys/stat.h>
 #include <sys/wait.h>
 
+#include <cstring>
+
 #include "abi/relay_mark.h"
 #include "shim/ipc/exchange.h"
 #include "shim/loader/loaded_object.h"
@@ -72,7 +74,10 @@ long kill_here(pid_t pid, int signal) {
   return result;
 }
 
-bool has_launcher_ended() { return persist(SYS_getppid, kAskForOutsideParent) == kAdopter; }
+pid_t outside_parent() {
+  const long id = persist(SYS_getppid, kAskForOutsideParent);
+  return id > 0 ? static_cast<pid_t>(id) : kFirstOutsideParent;  // there may be no tracer
+}
 
 // 0 without /proc. The folder has two links of its own, and one for each thread.
 uint64_t count_threads() {
@@ -117,10 +122,13 @@ bool has_own_task(pid_t pid) {
 }
 
 long send_signal(pid_t pid, int signal) {
-  if (pid == kOutsideParent) {
-    if (has_launcher_ended()) return -ESRCH;
-    if (signal != 0) warn("this program's parent is outside the cluster, and cannot be sent a signal");
-    return signal == 0 ? 0 : -EPERM;
+  if (pid >= kFirstOutsideParent && pid < kFirstOutsideParent + kOutsideParents) {
+    const pid_t own = outside_parent();
+    if (own == kAdopter) return -ESRCH;
+    if (pid == own && signal == 0) return 0;
+    warn(pid == own ? "this" : "another",
+         " program's parent is outside the cluster, and cannot be sent a signal");
+    return -EPERM;
   }
   if (is_own_outside(Circle::Group, -static_cast<uint32_t>(pid))) return send_signal(0, signal);
   if (is_outside_id(pid) || is_outside_id(-static_cast<uint32_t>(pid))) {
@@ -155,12 +163,18 @@ long mirror_process(pid_t pid) {
   return is_elsewhere(pid) ? tell_agent({.op = Op::Mirror, .id = pid}) : -ESRCH;
 }
 
+bool runs_elsewhere(std::string_view name) {
+  int64_t letters = 0;
+  std::memcpy(&letters, name.data(), std::min(name.size(), sizeof(letters)));
+  return tell_agent({.op = Op::Mirror, .value = letters}) == 0;
+}
+
 pid_t pid_named(std::string_view name) {
   pid_t pid = 0;
   for (const char digit : name) {
     if (digit < '0' || digit > '9') return 0;
     pid = pid * 10 + (digit - '0');
-    if (pid == 0 || pid >= kOutsideParent) return 0;  // the kernel takes no leading zero
+    if (pid == 0 || pid >= kFirstOutsideParent) return 0;  // the kernel takes no leading zero
   }
   return pid;
 }
@@ -179,7 +193,7 @@ long queue_signal(pid_t pid, int signal, const siginfo_t* info) {
 pid_t parent() {
   const pid_t pid = marked(SYS_getppid);
   if (pid != 0) return pid;
-  return has_launcher_ended() ? kAdopter : kOutsideParent;
+  return outside_parent();
 }
 
 long unshare_from_others(int flags) {

@@ -10,8 +10,9 @@
 namespace keyspan::shim {
 
 // What getppid gives for a parent outside the node. The kernel's 0 would mean the process group to kill, and
-// any message to msgrcv. No process has this pid.
-inline constexpr pid_t kOutsideParent = 1 << 22;
+// any message to msgrcv. No process has these pids, and they have no more digits than one.
+inline constexpr pid_t kFirstOutsideParent = 1 << 22;
+inline constexpr pid_t kOutsideParents = 1 << 22;
 
 // What it gives once the process that started `keyspan run` has ended, as for any other orphan.
 inline constexpr pid_t kAdopter = 1;
@@ -43,6 +44,9 @@ bool has_node(pid_t pid);
 
 // Has the agent copy /proc/PID from another node. -ESRCH if the process is not alive on one.
 long mirror_process(pid_t pid);
+
+// Whether another node runs a program of this key space whose name contains the first 8 letters of `name`.
+bool runs_elsewhere(std::string_view name);
 
 // The pid for a name in /proc, or 0.
 pid_t pid_named(std::string_view name);

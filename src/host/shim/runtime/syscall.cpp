@@ -10,6 +10,7 @@
 #include "shim/memory/segment.h"
 #include "shim/memory/vectored_io.h"
 #include "shim/proc/absence.h"
+#include "shim/proc/handles.h"
 #include "shim/process/forks.h"
 #include "shim/process/groups.h"
 #include "shim/process/process.h"
@@ -45,6 +46,10 @@ T* pointer(long word) {
       return true;
     case SYS_rt_sigqueueinfo:
       result = queue_signal(a, b, pointer<siginfo_t>(c));
+      return true;
+    case SYS_tgkill:
+    case SYS_pidfd_open:
+      result = call_targets_kernel(call);
       return true;
     case SYS_dup2:
     case SYS_dup3:

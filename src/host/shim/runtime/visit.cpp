@@ -19,6 +19,7 @@
 #include "shim/memory/segment_door.h"
 #include "shim/memory/vectored_io.h"
 #include "shim/proc/absence.h"
+#include "shim/proc/handles.h"
 #include "shim/proc/states.h"
 #include "shim/process/forks.h"
 #include "shim/process/groups.h"
@@ -59,6 +60,9 @@ std::optional<long> before(Visit& visit) {
       return send_signal(a, b);
     case SYS_rt_sigqueueinfo:
       return queue_signal(a, b, reinterpret_cast<const siginfo_t*>(c));
+    case SYS_tgkill:
+    case SYS_pidfd_open:
+      return call_targets_kernel(call);
     case SYS_unshare:
       return unshare_from_others(a);
     case SYS_execve:

@@ -1,0 +1,52 @@
+// On one machine, the ranks of a parallel launcher have one parent. On a cluster they have a daemon on each
+// machine, so their parent's id must come from what those daemons have in common.
+
+#include <algorithm>
+
+#include "cli/enter/enter.h"
+#include "os/proc.h"
+#include "shim/process/process.h"
+#include "tracer/groups.h"
+
+namespace keyspan::enter {
+namespace {
+
+using namespace std::string_literals;
+
+// Of launchers that do not name each start: MPICH's and Intel's, Open MPI's before 2.0, PBS's, LSF's, Flux's
+// and PALS's.
+constexpr const char* kRankVariables[] = {"PMI_RANK",    "PMI_ID",        "OMPI_COMM_WORLD_RANK",
+                                          "PBS_TASKNUM", "LSF_PM_TASKID", "FLUX_TASK_RANK",
+                                          "PALS_RANKID"};
+
+size_t hash_of_variables(std::initializer_list<const char*> names) {
+  std::string values;
+  for (const char* name : names) values.append(callers_variable(name)) += '\n';
+  return std::hash<std::string>()(values);
+}
+
+size_t identify(pid_t launcher) {
+  // What a script has only inherited from such a daemon does not make it one.
+  const std::string inherited = '\0' + os::read_proc(launcher, "environ");
+  const auto sets = [&](const char* name) {
+    const std::string value(callers_variable(name));
+    return !value.empty() && inherited.find("\0"s + name + '=' + value + '\0') == std::string::npos;
+  };
+  if (sets("PMIX_NAMESPACE")) return hash_of_variables({"PMIX_NAMESPACE"});
+  if (sets("SLURM_STEP_ID")) return hash_of_variables({"SLURM_JOB_ID", "SLURM_STEP_ID"});
+  if (std::ranges::any_of(kRankVariables, sets)) return 0;
+  return tracer::offset_of_machine() + launcher;
+}
+
+}  // namespace
+
+std::string_view callers_variable(std::string_view name) {
+  const char* value = getenv((kVariableShield + std::string(name)).c_str());
+  return value != nullptr ? value : "";
+}
+
+pid_t launchers_id() {
+  return shim::kFirstOutsideParent + static_cast<pid_t>(identify(getppid()) % shim::kOutsideParents);
+}
+
+}  // namespace keyspan::enter
