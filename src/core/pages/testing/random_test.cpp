@@ -1,8 +1,11 @@
 // Threads on several nodes read and write at random while nodes are expelled, detach and save. Every
 // access is compared with one true memory.
 
+#include <absl/cleanup/cleanup.h>
+
 #include <cstdlib>
 
+#include "base/check.h"
 #include "pages/testing/test_cluster.h"
 
 namespace keyspan::pages {
@@ -277,6 +280,8 @@ class Trial {
 
 // KEYSPAN_SEEDS sets how many seeds run.
 TEST(RandomPages, EveryAccessSeesTheOneTrueMemory) {
+  checks_every_step = true;
+  const absl::Cleanup stop_checking = [] { checks_every_step = false; };
   const char* wanted = std::getenv("KEYSPAN_SEEDS");
   const uint64_t seeds = wanted == nullptr ? 2 * kPlainSeeds : std::stoull(wanted);
   for (uint64_t seed = 1; seed <= seeds && !HasFailure(); ++seed) {

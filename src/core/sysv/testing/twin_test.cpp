@@ -1,10 +1,12 @@
 // Random overlapping calls must be linearizable against a naive model of one Linux machine.
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
 
+#include "base/check.h"
 #include "base/overloaded.h"
 #include "sysv/testing/test_cluster.h"
 
@@ -477,6 +479,8 @@ class RandomRun {
 
 // --gtest_repeat with --gtest_shuffle draws fresh seeds.
 void compare_with_model(Kind kind, bool outside = false, Style style = Style::Mixed) {
+  checks_every_step = true;
+  const absl::Cleanup stop_checking = [] { checks_every_step = false; };
   const uint64_t first =
       GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() * 1000ULL : 0;
   const int runs = style == Style::Mixed ? 1000 : 200;
