@@ -130,6 +130,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [An imaging job whose image is evidence](decisions/imaging-job.md)
 - [Judging against the kernel](decisions/judging-against-the-kernel.md)
 - [A seeded simulator of whole clusters](decisions/simulator.md)
+- [Checks that a redesign can lean on](decisions/checks-for-redesigns.md)
 - [Checking real histories without a search](decisions/history-checker.md)
 - [Folders and words](decisions/folders-and-words.md)
 
@@ -267,6 +268,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md), and an accoun
 | [handler-runs-inside-call](bugs/handler-runs-inside-call.md) | A handler ran inside a call, which then never returned |
 | [handshakes-stall-a-crowd](bugs/handshakes-stall-a-crowd.md) | A full queue fell behind while its callers' connections opened |
 | [heads-stay-beside-a-hog](bugs/heads-stay-beside-a-hog.md) | No head moved to a node on which a user was stopped for memory |
+| [heard-call-misses-latecomer](bugs/heard-call-misses-latecomer.md) | A count or a value showed a process that had died |
 | [held-call-follows-claim](bugs/held-call-follows-claim.md) | A slow agent carried out the call of a thread that a debugger held |
 | [hidepid-refuses-reply](bugs/hidepid-refuses-reply.md) | Under hidepid, a reply to another node's signal gave EPERM |
 | [hook-jump-kills-threads](bugs/hook-jump-kills-threads.md) | Loading UCX killed a thread that was in `free` |
@@ -374,6 +376,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md), and an accoun
 | [remote-drain-waits](bugs/remote-drain-waits.md) | A drain from another node waited for ever on a stuck last save |
 | [remote-exe-has-wrong-inode](bugs/remote-exe-has-wrong-inode.md) | Another node's /proc/PID/exe had a made-up inode |
 | [remote-proc-offset-splits](bugs/remote-proc-offset-splits.md) | Commands did not share the offset of another node's /proc file |
+| [removal-goes-round](bugs/removal-goes-round.md) | IPC_RMID went round between a summons and a hearing for ever |
 | [remove-large-segments](bugs/remove-large-segments.md) | Removing many large segments hung the cluster |
 | [removed-space-reopens](bugs/removed-space-reopens.md) | A removed space gave ENOENT and ENOSPC after `accept-loss` |
 | [replaced-council-host-unknown](bugs/replaced-council-host-unknown.md) | Listed machines that were replaced at new addresses no longer counted as listed |
