@@ -460,6 +460,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md), and an accoun
 | [threads-keep-a-semaphore](bugs/threads-keep-a-semaphore.md) | A process's threads kept a POSIX semaphore from other nodes |
 | [three-copies-one-crash](bugs/three-copies-one-crash.md) | With three copies on three nodes, one crash stopped every call |
 | [time-out-needs-its-page](bugs/time-out-needs-its-page.md) | A timed lock died of SIGBUS when its holder's node had crashed |
+| [static-wait-misses-signal](bugs/static-wait-misses-signal.md) | A static program's timed wait missed a signal that came in time |
 | [timed-wait-misses-post](bugs/timed-wait-misses-post.md) | `sem_timedwait` timed out although another node had posted in time |
 | [timed-wait-misses-signal](bugs/timed-wait-misses-signal.md) | `pthread_cond_timedwait` timed out although another node had signalled in time |
 | [timer-starves-direct-write](bugs/timer-starves-direct-write.md) | A timer kept a direct write from starting |

@@ -1,5 +1,7 @@
 # A waiting thread got each signal half a second late
 
+The shim no longer maps a page or holds signals back for each futex wait. Waits now use [a lasting view](futex-wait-loses-page.md#a-lasting-view), and the kernel deals with their signals.
+
 Found by the model tester `b3-calls`, in [an earlier fix](futex-wait-takes-others-eintr.md). A static program's first thread blocked every signal by a raw system call, and a worker in `sem_wait` on a segment got 3 ticks of 40. It was never released.
 
 **Cause.** Such a mask was taken to mean that the first thread is in the shim, and will come for the signal.

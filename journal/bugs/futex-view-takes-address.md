@@ -1,5 +1,7 @@
 # The shim's brief mappings took addresses that the program had freed
 
+The shim no longer maps a page or holds signals back for each futex wait. Waits now use [a lasting view](futex-wait-loses-page.md#a-lasting-view), and the kernel deals with their signals.
+
 **Found by** a model tester of [the futex view](futex-wait-loses-page.md) and of [the copy for pipes](release-beside-pipe.md). Neither was released.
 
 **How it showed.** A program finds room with `mmap` and `munmap`, and then attaches a segment there. If another thread slept in a futex call or `vmsplice` meanwhile, the place was taken.

@@ -6,7 +6,8 @@
 
 **Cause.** The kernel finds a shared futex by faulting to write its page. That fault looks like any store, and once the page is mapped writable nothing shows whether a store follows.
 
-**Fix.** The kernel settles for reading where a mapping cannot be written. So the shim makes waits and wakes through a read-only mapping of the one page, with a descriptor from the pager. The pager does not guard that
+## The first fix, which has been replaced
+The kernel settles for reading where a mapping cannot be written. So the shim makes waits and wakes through a read-only mapping of the one page, with a descriptor from the pager. The pager does not guard that
 mapping, which shows zeros while the page is elsewhere, so a wait [also compares the word in the attachment](futex-wait-sees-zeros.md). It carries the word's
 real address in an unused argument, so [the futex watch](../decisions/futexes-across-nodes.md) finds the sleeper as before. The mapping brought two more bugs: [its address, and its descriptor](futex-view-takes-address.md).
 
@@ -24,9 +25,8 @@ so that a handler ends the sleep, and then starts the wait again itself. If some
 
 **Cost.** Each such call makes an exchange with the agent and maps a page. It no longer takes the page from other nodes. A traced wait also stops four times, and a dynamic program that makes one is traced from then on.
 
-**Still open.** The shim does not see the shared libc's inline futex calls, though each of those belongs to a lock, condition, barrier or semaphore that writes the same page. Also left to the kernel are waits under a debugger, in a chroot without the agent's folder or in a traced program with its own seccomp filter.
+**What that left.** The shim did not see the shared libc's inline futex calls, though each of those belongs to a lock, condition, barrier or semaphore that writes the same page. Also left to the kernel are waits under a debugger, in a chroot without the agent's folder or in a traced program with its own seccomp filter.
 A read-only view takes system calls that the program did not make, and in those three nobody can make them: a debugger keeps the tracer out, the chroot has no way to the segment's descriptor, and the filter may kill for any call.
-`test_an_inline_wait_in_a_sandbox_puts_no_page_at_risk` is expected to fail.
 
 | Idea | Why not |
 |---|---|
@@ -35,6 +35,43 @@ A read-only view takes system calls that the program did not make, and in those 
 | Forbid writes with a protection key during the call | Only the shim's own calls could, and the kernel writes to the thread's memory meanwhile. |
 | Give the right back at once | That narrows the window, and doubles the round trips of every real lock. |
 | Have the shim unblock signals for its sleep in a visit | One that comes just before the call is held back by the tracer, and the sleep never ends. |
-| Patch libc's inline calls | Their locks store to the page just before they sleep, so it would be at risk all the same. |
+| Patch libc's inline calls | Their locks store to the page just before they sleep, so it would be at risk all the same. This was wrong; see below. |
 | Suspend the program's filter during a visit | The program can write to the shim's stack, and so leave its sandbox. |
 | Duplicate the attachment with `mremap`, which needs no descriptor | The copy is guarded, and is counted as an attachment. See [the table there](futex-wait-sees-zeros.md). |
+
+## A lasting view
+libc stores before it sleeps, but the kernel restarts a wait after a handler, a stop or a freeze, and then faults to write with no store. A plain dynamic program, 2 s into `sem_wait` beside a timer, lost another node's released page in 3 crashes of 3.
+
+The rule is now that **every wait in a segment is made on a read-only mapping**, so a restart is too.
+
+- `shmat` maps a *view* beside each writable attachment. The pager guards it like a `SHM_RDONLY` attachment, so it never shows zeros, but does not count it. It is unmapped with its attachment.
+- The shim's `syscall` looks the view up in the door's listing, and only exchanges the address.
+- The tracer exchanges the address in a traced thread's registers. There is no visit, so a sandbox or chroot makes no difference.
+- At the first `shmat`, the tracer leads the shared libc's wait sites to the shim.
+
+The kernel now sleeps, takes signals and restarts as it would have. That deleted the mapping for each call, `futex_waitv` with its tags, the search of signal handlers, and the request for a descriptor. It also ended [full-mask-still-delays](full-mask-still-delays.md).
+
+### Why the pager cannot do it alone
+The agent can see that a fault comes from a futex wait, but has no safe answer to it. These were reasoned from how the kernel looks a futex up, and not built.
+
+| Answer to the fault | Why not |
+|---|---|
+| Fail it, so that the kernel tries a read | Only poison fails it. The read follows at once and fails too, libc aborts on EFAULT, and other threads get SIGBUS. |
+| Leave the thread in the fault until the word changes | Only SIGKILL ends that sleep, so there would be no handlers, time-outs or freezes. |
+| Map the page writable for an instant | Any thread of the process can store meanwhile, and stopping them restarts their waits. |
+| Report libc's shared waits to the tracer | Every `pthread_join` would wait in the filter, and a program with a lock in a segment could not be debugged. |
+
+### Changing libc beside running threads
+A jump replaces exactly one instruction, so a thread may be anywhere in the function. That is a long instruction just before the call, or else the `syscall` itself, with a short jump to padding that never runs. Debian's `pthread_barrier_wait` had neither until
+padding after `__libc_fatal` was counted; a function is known never to return if another ends by calling it. With no such place, several instructions are replaced, but only in a process with one thread.
+
+**Tests.** `clients.idle_waits` restarts seven kinds of wait by a handler, a stop and a freeze. It runs them dynamic and static, in a chroot, under a filter that allows almost nothing but `futex`, and with glibc 2.17, 2.28, 2.34 and 2.36.
+
+**Cost.** An attachment takes twice the address space. A wait takes one more local fault after its page has moved.
+
+## What is left
+These waits still take the right to write when they restart. `test_nor_does_one_with_no_address_space_to_spare` is expected to fail.
+
+- A view that would take over 1/256 of `ulimit -v` is left out, lest the program run out of memory. So is one of over 64 GB.
+- From 2.41 on, glibc makes all cancellable calls from one instruction, whose address its cancellation handler checks. It is left alone, so a dynamic program's `sem_wait` and `pthread_cond_wait` are not covered there. This was not run.
+- A function that has a debugger's breakpoint at the first `shmat` is left alone. So is a site with no room for a jump, in a process that has threads by then.

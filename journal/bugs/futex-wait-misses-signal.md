@@ -1,5 +1,7 @@
 # A futex wait slept on after a handler that should have ended it
 
+The shim no longer maps a page or holds signals back for each futex wait. Waits now use [a lasting view](futex-wait-loses-page.md#a-lasting-view), and the kernel deals with their signals.
+
 **Found by** the model tester `t-clients`, in [the wait through a view](futex-wait-loses-page.md). It was never released.
 
 **How it showed.** An alarm came while `syscall(SYS_futex, FUTEX_WAIT)` fetched its page through a cut. The handler ran, and the wait gave no EINTR.

@@ -1,5 +1,7 @@
 # A futex wait for 0 slept on a word that was not 0
 
+The shim no longer maps a page or holds signals back for each futex wait. Waits now use [a lasting view](futex-wait-loses-page.md#a-lasting-view), and the kernel deals with their signals.
+
 **Found by** a model tester of [the fix that waits through a read-only view](futex-wait-loses-page.md). It was never released.
 
 **How it showed.** A wait for 0 slept although another node had stored something else. It timed out, or returned 0 when the futex watch found it, where Linux gives EAGAIN.

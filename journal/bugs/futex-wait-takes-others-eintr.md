@@ -1,5 +1,7 @@
 # A futex wait gave EINTR for a signal that another thread handled
 
+The shim no longer maps a page or holds signals back for each futex wait. Waits now use [a lasting view](futex-wait-loses-page.md#a-lasting-view), and the kernel deals with their signals.
+
 **Found by** the model tester `b-clients`, in [the fix for a missed signal](futex-wait-misses-signal.md). It was never released.
 
 **How it showed.** The main thread took the process's signals, and workers' `sem_wait` on a segment gave EINTR with no handler run in them: up to a third as often as there were signals.

@@ -3,7 +3,7 @@
 Found by reading, as the rest of [timed-wait-misses-post](timed-wait-misses-post.md), and then shown: beside 200 attached threads, signals that came 2 to 8 ms before the deadline were missed.
 
 **Cause.** The wake-up comes only once the agent has found the sleeper and fetched the page. After a time-out, glibc from 2.25 on leaves the queue, passes on any signal that was its due, and gives ETIMEDOUT.
-Static programs were not affected, since their futex calls pass the shim.
+Static programs were thought to be safe, since their futex calls passed the shim. [They were not](static-wait-misses-signal.md).
 
 **Fix.** The shim notes the waiter's place in the variable's queue. After a time-out it returns 0 if every waiter of that place's group has been signalled, and a signal is still unclaimed or the group has closed. It only reads the variable.
 glibc 2.41 changed the layout and its units, and distributions have taken those patches into older versions, so two expired waits on private variables tell which is in use. An unknown layout keeps libc's answer.

@@ -1,11 +1,14 @@
-// late-waker silent|signal|late-signal|late-broadcast WAITERS: prints how many timed waits on a condition in
-// a segment did not time out, in each of three rounds. A late signal changes the condition but wakes nobody,
-// like another node's whose wake-up is still on its way.
+// late-waker silent|signal|late-signal|late-broadcast WAITERS [sandboxed]: prints how many timed waits on a
+// condition in a segment did not time out, in each of three rounds. A late signal changes the condition but
+// wakes nobody, like another node's whose wake-up is still on its way.
 
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/prctl.h>
 #include <sys/shm.h>
 #include <sys/syscall.h>
 #include <time.h>
@@ -57,7 +60,7 @@ static int is_asleep(pid_t thread) {
   if (file == NULL) return 0;
   const int fields = fscanf(file, "%lu %lx", &call, &word);
   fclose(file);
-  return fields == 2 && call == SYS_futex && word - (unsigned long)condition < sizeof *condition;
+  return fields == 2 && call == SYS_futex && word % 4096 < sizeof *condition;  // perhaps in its view
 }
 
 static void run_round(const char* how) {
@@ -79,7 +82,7 @@ static void run_round(const char* how) {
 }
 
 int main(int argc, char** argv) {
-  if (argc != 3) return 2;
+  if (argc < 3) return 2;
   waiters = (int)strtol(argv[2], NULL, 10);
   const int id = shmget(IPC_PRIVATE, sizeof *condition, 0600);
   condition = shmat(id, NULL, 0);
@@ -88,6 +91,8 @@ int main(int argc, char** argv) {
   pthread_condattr_init(&shared);
   pthread_condattr_setpshared(&shared, PTHREAD_PROCESS_SHARED);
   pthread_cond_init(condition, &shared);
+  struct sock_filter allow = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
+  if (argc > 3 && prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){1, &allow}) != 0) return 1;
   for (int round = 0; round < kRounds; ++round) {
     for (run_round(argv[1]); is_spoiled; run_round(argv[1])) step_ms *= 2;
     printf("%d\n", woken);

@@ -203,7 +203,6 @@ def test_a_wait_for_bits_beside_both_kinds_of_handler_ends_as_each_says_and_puts
     assert cluster.ask_agent(4, "activity")["counters"]["pages_saved"] == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: futex-wait-loses-page")
 def test_an_inline_wait_in_a_sandbox_puts_no_page_at_risk(cluster):
     owner, sleeper = Puppet(cluster, 0), Puppet(cluster, 4)
     owner.ask("store", 0, 7)
@@ -225,12 +224,12 @@ def test_a_wake_does_not_wait_for_a_silent_node_to_be_expelled(tmp_path):
 
 def test_a_timed_lock_whose_page_is_lost_meanwhile_times_out(waiting):
     """It waits for a mutex that it holds itself, which no wake-up can end."""
-    script = f"""import ctypes, os, struct, threading, time
+    script = f"""import ctypes, os, re, struct, threading, time
 libc = ctypes.CDLL(None)
 libc.shmat.restype = ctypes.c_size_t
 mutex = ctypes.c_size_t(libc.shmat(libc.shmget({KEY}, 0, 0), None, 0) + 4096 + 2048)
 def report_sleep():
-    while not open("/proc/self/syscall").read().startswith("202 " + hex(mutex.value)):
+    while not re.match("202 0x[0-9a-f]*800 ", open("/proc/self/syscall").read()):
         time.sleep(0.01)
     print("asleep", flush=True)
 threading.Thread(target=report_sleep).start()

@@ -8,6 +8,12 @@
 //   long ask(Request, int send, int* received)     asks the pager, and returns Reply::value; it passes the
 //                                                  program's descriptor `send` unless negative, adds the
 //                                                  token, and asks again after -EAGAIN
+//   long map_view(uint64_t length, int memfd)      maps it privately, with no access, out of the program's
+//   way
+//
+// A writable attachment gets a *view*: a second, read-only mapping, which is guarded but not counted. The
+// kernel finds a futex by faulting to write its page, which this node's crash would then lose. It settles for
+// reading where it cannot write, so every futex wait is made on the view.
 
 #include <fcntl.h>
 #include <linux/ioctl.h>
@@ -16,6 +22,7 @@
 #include <sys/shm.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <cerrno>
 
 #include "abi/pager_protocol.h"
@@ -74,6 +81,7 @@ Attached attach(Target& target, int id, uint64_t wanted, int flags) {
   if (replace || wanted + length > wanted) {
     address = target.call(SYS_mmap, wanted, length, PROT_NONE, sharing | placing, memfd, 0);
   }
+  const long view = address < 0 || read_only ? 0 : std::max(target.map_view(length, memfd), 0L);
   target.call(SYS_close, memfd);
 
   long error = address == -EEXIST ? -EINVAL : address == -EBADF ? -ENOMEM : address;
@@ -82,11 +90,16 @@ Attached attach(Target& target, int id, uint64_t wanted, int flags) {
     target.call(SYS_madvise, address, length, MADV_RANDOM);
     // A core dump cannot wait for pages, and would show zeros for all that are elsewhere.
     target.call(SYS_madvise, address, length, MADV_DONTDUMP);
-    error = target.ask({.verb = Verb::Mapped, .address = static_cast<uint64_t>(address)}, -1, nullptr);
+    error = target.ask({.verb = Verb::Mapped,
+                        .address = static_cast<uint64_t>(address),
+                        .length = static_cast<uint64_t>(view)},
+                       -1, nullptr);
+    if (error == 0 && view != 0) error = target.call(SYS_mprotect, view, length, PROT_READ);
     const int access = PROT_READ | (read_only ? 0 : PROT_WRITE) | ((flags & SHM_EXEC) != 0 ? PROT_EXEC : 0);
     if (error == 0) error = target.call(SYS_mprotect, address, length, access);
     if (error == 0) return {address, static_cast<uint64_t>(length)};
     target.call(SYS_munmap, address, length);
+    if (view != 0) target.call(SYS_munmap, view, length);
   }
   target.ask({.verb = Verb::Cancel}, -1, nullptr);
   return {error};

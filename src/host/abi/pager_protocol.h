@@ -41,17 +41,20 @@ struct alignas(4096) Listing {
     uint64_t segment;
     uint64_t page : 63;  // of the segment, at `start`
     uint64_t read_only : 1;
+    uint64_t view;  // where its view shows that page, or 0; see attach_steps.h
   };
-  static constexpr uint64_t kPieces = 127;
+  static constexpr uint64_t kPieces = 101;
 
   Token token;
-  uint64_t version;  // pages of one version belong together
-  uint64_t total;    // pieces on all pages
+  uint64_t version;      // pages of one version belong together
+  uint64_t total;        // pieces on all pages
+  uint64_t unused_view;  // one whose attachment has gone, which the process should unmap
+  uint64_t unused_view_length;
   Piece pieces[kPieces];
 };
 static_assert(sizeof(Listing) == 4096);
 
-inline constexpr uint64_t kListingPages = 66;
+inline constexpr uint64_t kListingPages = 83;
 inline constexpr uint64_t kMaxPieces = kListingPages * Listing::kPieces;
 inline constexpr uint64_t kMaxAttachments =
     8192;  // in one process; the rest of the room is for munmap's splits
@@ -65,18 +68,12 @@ enum class Verb : uint32_t {
   Device,     // the reply carries /dev/userfaultfd
   Guard,      // carries a new userfaultfd; `address` is the door
   Attach,     // `id`, `address` and `flags` are shmat's; the reply is the size, and carries the memfd
-  Mapped,     // the memfd is mapped at `address`, with no access yet
+  Mapped,     // the memfd is mapped at `address`, with no access yet, and its view at `length` unless 0
   Cancel,     // it could not be mapped
   Zero,       // MADV_REMOVE of `length` bytes at `address`, within one mapping
   ClearLost,  // kAdviceClearLost at `address`
   Wake,  // wakes up to `length` sleepers of other nodes on the futex at `address`; `flags` is the bit set
-  View,  // the reply carries a read-only memfd of the segment at `address`, and is that page's offset
 };
-
-// A futex_waitv that stands for a wait through a view has this, plus the word's address in its attachment,
-// for an unused sixth argument. The value that it expects is in the unused upper half of its second.
-// A FUTEX_WAIT_BITSET on a view has the same for its unused fifth.
-inline constexpr uint64_t kViewTag = uint64_t{0x4B53} << 48;
 
 struct Request {
   Verb verb;

@@ -1,6 +1,7 @@
 #include "tracer/call_sites.h"
 
 #include <Zydis/Zydis.h>
+#include <linux/futex.h>
 
 #include <algorithm>
 #include <array>
@@ -13,6 +14,8 @@ namespace keyspan::tracer {
 namespace {
 
 constexpr size_t kMoveSize = 5;
+constexpr size_t kJumpSize = 5;
+constexpr size_t kShortJumpSize = 2;
 
 // The lower halves of the general registers, in the processor's order, where they are known.
 using Values = std::array<std::optional<uint32_t>, 16>;
@@ -116,6 +119,67 @@ std::optional<size_t> find_call_after_data(std::string_view code, size_t from) {
   return std::nullopt;
 }
 
+// What one pass over a function shows.
+struct Outline {
+  size_t end = 0;                                   // of the valid code
+  std::set<size_t> targets;                         // of its jumps
+  std::set<size_t> paddings;                        // each has room for a jump, and never runs
+  std::set<std::optional<size_t>> futex_registers;  // which are given that call's number
+  std::optional<size_t> last_call;
+  bool has_call = false;        // of the system
+  bool has_breakpoint = false;  // a debugger's, after which the instructions are not the true ones
+};
+
+Outline outline_of(std::string_view code, const std::function<bool(size_t)>& never_returns = nullptr) {
+  Outline outline;
+  std::vector<std::pair<size_t, size_t>> gaps;
+  outline.end = decode(code, [&](size_t offset, const Instruction& instruction) {
+    const ZydisDecodedInstruction& decoded = instruction.decoded;
+    const size_t next = offset + decoded.length;
+    const size_t target = next + decoded.raw.imm[0].value.s;
+    const bool has_target = decoded.raw.imm[0].is_relative != 0;
+    if (has_target) outline.targets.insert(target);
+    const bool calls = has_target && decoded.mnemonic == ZYDIS_MNEMONIC_CALL;
+    if (decoded.mnemonic != ZYDIS_MNEMONIC_NOP)
+      outline.last_call = calls ? std::optional(target) : std::nullopt;
+    outline.has_call |= decoded.mnemonic == ZYDIS_MNEMONIC_SYSCALL;
+    outline.has_breakpoint |= decoded.mnemonic == ZYDIS_MNEMONIC_INT3;
+    if (register_of(instruction.operands[0]) && result_of(instruction, {}) == SYS_futex)
+      outline.futex_registers.insert(register_of(instruction.operands[0]));
+    if (decoded.mnemonic == ZYDIS_MNEMONIC_NOP && !gaps.empty() && gaps.back().second == offset)
+      gaps.back().second = next;
+    if (decoded.meta.category == ZYDIS_CATEGORY_RET || decoded.meta.category == ZYDIS_CATEGORY_UNCOND_BR ||
+        (calls && never_returns && never_returns(target)))
+      gaps.emplace_back(next, next);
+  });
+  for (auto [start, end] : gaps) {
+    if (const auto target = outline.targets.lower_bound(start); target != outline.targets.end())
+      end = std::min(end, *target);
+    for (; start + kJumpSize <= end; start += kJumpSize) outline.paddings.insert(start);
+  }
+  return outline;
+}
+
+// For a short jump at that offset.
+std::optional<size_t> take_padding(Outline& outline, size_t offset) {
+  const size_t next = offset + kShortJumpSize;
+  const auto found = outline.paddings.lower_bound(next - std::min<size_t>(next, -INT8_MIN));
+  if (found == outline.paddings.end() || *found > next + INT8_MAX) return std::nullopt;
+  return outline.paddings.extract(found).value();
+}
+
+bool may_wait(const Values& values) {
+  const uint32_t operation = values[kArgumentRegisters[1]].value_or(FUTEX_WAIT) & ~FUTEX_CLOCK_REALTIME;
+  return values[kNumberRegister] == SYS_futex && (operation == FUTEX_WAIT || operation == FUTEX_WAIT_BITSET);
+}
+
+// Whether it does the same at another address, and goes on to the next.
+bool is_movable(const Instruction& instruction) {
+  return (instruction.decoded.attributes & ZYDIS_ATTRIB_IS_RELATIVE) == 0 &&
+         instruction.decoded.meta.branch_type == ZYDIS_BRANCH_TYPE_NONE &&
+         instruction.decoded.mnemonic != ZYDIS_MNEMONIC_SYSCALL;
+}
+
 }  // namespace
 
 // Vector code is full of the first byte, so a search for that alone would stop too often.
@@ -132,23 +196,56 @@ size_t find_system_call_code(std::string_view code, size_t from) {
 
 // Constants are followed from the last place that a jump leads to.
 std::optional<size_t> find_call_in_function(std::string_view code, Sought sought) {
-  std::set<size_t> targets;
-  bool has_call = false;
-  const size_t end = decode(code, [&](size_t offset, const Instruction& instruction) {
-    const auto& distance = instruction.decoded.raw.imm[0];
-    if (distance.is_relative != 0) targets.insert(offset + instruction.decoded.length + distance.value.s);
-    has_call = has_call || instruction.decoded.mnemonic == ZYDIS_MNEMONIC_SYSCALL;
-  });
+  const Outline outline = outline_of(code);
   std::optional<size_t> found;
   Values values;
-  decode(has_call ? code : code.substr(0, 0), [&](size_t offset, const Instruction& instruction) {
-    if (targets.contains(offset)) values = {};
+  decode(outline.has_call ? code : code.substr(0, 0), [&](size_t offset, const Instruction& instruction) {
+    if (outline.targets.contains(offset)) values = {};
     if (!found && instruction.decoded.mnemonic == ZYDIS_MNEMONIC_SYSCALL && may_matter(values, sought))
       found = offset;
     apply(instruction, values);
   });
-  return found || sought == Sought::Stats ? found : find_call_after_data(code, end);
+  return found || sought == Sought::Stats ? found : find_call_after_data(code, outline.end);
 }
+
+std::vector<WaitSite> find_waits_in_function(std::string_view code, bool has_one_thread,
+                                             const std::function<bool(size_t)>& never_returns) {
+  Outline outline = outline_of(code, never_returns);
+  if (outline.has_breakpoint) return {};
+  std::vector<WaitSite> sites;
+  Values values;
+  size_t straight = 0;          // from where there is only one way here, by movable instructions
+  std::optional<size_t> roomy;  // the last instruction that is as long as a jump
+  decode(code, [&](size_t offset, const Instruction& instruction) {
+    if (outline.targets.contains(offset)) {
+      values = {};
+      straight = offset;
+    }
+    if (instruction.decoded.mnemonic == ZYDIS_MNEMONIC_SYSCALL && may_wait(values)) {
+      if (roomy && *roomy >= straight) {
+        sites.push_back({*roomy, offset});
+      } else if (const std::optional<size_t> padding = take_padding(outline, offset)) {
+        sites.push_back({offset, offset, padding});
+      } else if (has_one_thread && offset - straight >= kJumpSize) {
+        sites.push_back({straight, offset});
+      }
+    }
+    if (!is_movable(instruction)) {
+      straight = offset + instruction.decoded.length;
+    } else if (instruction.decoded.length >= kJumpSize) {
+      roomy = offset;
+    }
+    apply(instruction, values);
+    // A loop keeps the call's number in a register.
+    if (instruction.decoded.mnemonic == ZYDIS_MNEMONIC_MOV &&
+        register_of(instruction.operands[0]) == kNumberRegister && !values[kNumberRegister] &&
+        outline.futex_registers.contains(register_of(instruction.operands[1])))
+      values[kNumberRegister] = SYS_futex;
+  });
+  return sites;
+}
+
+std::optional<size_t> find_last_call(std::string_view code) { return outline_of(code).last_call; }
 
 std::optional<size_t> find_call_in_bytes(std::string_view code, Sought sought) {
   for (size_t at = find_system_call_code(code, 0); at != code.npos;

@@ -109,8 +109,8 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
   }
   if (space != nullptr && is_direct_transfer(thread, call, *space)) return {.before = true};
   if (shim::is_plain_wait(call) && !shim::may_reach_other_nodes(call)) {
-    return {.before = may_have_segments(thread, space) && has_segment(thread, call.arguments[0], 1) &&
-                      !warden::has_own_filter(thread)};
+    return {.futex_wait = space != nullptr ? space->may_have_segments(thread)
+                                           : has_segment(thread, call.arguments[0], 1)};
   }
   switch (call.number) {
     case SYS_read:

@@ -20,7 +20,10 @@ constexpr bool is_exec(long number) { return number == SYS_execve || number == S
 
 struct Concern {
   bool before = false;
-  bool after = false;  // if has_news() says so
+  bool after = false;       // if has_news() says so
+  bool futex_wait = false;  // for the tracer alone; see FutexWait
+
+  bool any() const { return before || after || futex_wait; }
 };
 
 // `space` is null for a process that is not traced, which has the preloaded shim or a debugger.

@@ -15,6 +15,7 @@
 #include "tracer/call_sites.h"
 #include "tracer/library.h"
 #include "tracer/routes.h"
+#include "tracer/wait_sites.h"
 
 namespace keyspan::tracer {
 namespace {
@@ -37,6 +38,18 @@ bool is_one_of(const Mapping& code, std::span<const std::string_view> libraries)
   return name != std::string::npos && std::ranges::any_of(libraries, [&](std::string_view prefix) {
            return std::string_view(code.name).substr(name).starts_with(prefix);
          });
+}
+
+std::vector<Library> parts_of_libc(pid_t thread, std::span<const Mapping> all, uint64_t address_in_libc) {
+  const auto libc =
+      std::ranges::find_if(all, [&](const Mapping& code) { return code.holds(address_in_libc); });
+  std::vector<Library> parts;
+  if (libc == all.end()) return parts;
+  for (const Mapping& code : all) {
+    if (!code.executable || (code.file != libc->file && !is_one_of(code, kRestOfLibc))) continue;
+    if (std::optional<Library> library = Library::at(thread, code, all)) parts.push_back(*std::move(library));
+  }
+  return parts;
 }
 
 // Old programs have executable stacks, for the few instructions by which GCC calls a nested function. A
@@ -112,6 +125,10 @@ long Inspector::verdict(const Request& request) try {
   const os::Fd memory = os::open_proc(thread, "mem", O_RDWR);
   if (ioctl(listener_, SECCOMP_IOCTL_NOTIF_ID_VALID, &request.notice.id) != 0) return shim::kHarmless;
   std::vector<Mapping> all = mappings_of(thread);
+  if (sought == Sought::LibcWaits) {
+    divert_waits(thread, memory, parts_of_libc(thread, all, libc), start);
+    return shim::kHarmless;
+  }
   std::vector<Mapping::File> covered;  // their calls are the shim's business
   for (const Mapping& code : all) {
     if (!code.is_anonymous() && (code.holds(libc) || code.holds(announcer) || code.holds(shim)))

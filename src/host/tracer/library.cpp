@@ -85,6 +85,18 @@ std::pair<uint64_t, uint64_t> Library::function_around(uint64_t address) const {
           next == functions_.end() ? end_ : std::clamp(start_of(*next), address + 1, end_)};
 }
 
+std::vector<Code> Library::functions_with(std::string_view bytes) const {
+  std::vector<Code> found;
+  std::string code(std::min(end_ - start_, kLongestFunction), '\0');
+  if (functions_.empty() || !peek(thread_, start_, code.data(), code.size())) return found;
+  for (size_t at = 0; (at = code.find(bytes, at)) != code.npos;) {
+    const auto [start, end] = function_around(start_ + at);
+    found.push_back({start, code.substr(start - start_, end - start)});
+    at = end - start_;
+  }
+  return found;
+}
+
 // Only the few functions that have the instruction's two bytes are decoded.
 std::optional<uint64_t> Library::find_call(Sought sought) const {
   std::string chunk;

@@ -20,6 +20,9 @@ class Library {
   // The address of a call that is sought, or of code that cannot be read.
   std::optional<uint64_t> find_call(shim::Sought sought) const;
 
+  // Those that have these bytes. None if there is no unwind table to tell where they start.
+  std::vector<Code> functions_with(std::string_view bytes) const;
+
  private:
   // A row of the unwind table. Both are distances from its header.
   struct Function {

@@ -136,7 +136,7 @@ std::optional<long> Tracee::on_notification(const SystemCall& call, uint64_t add
   if (is_system_v(call.number)) space_->note_system_v();
   if (is_reported_wait(call.number)) note_start(call, address);
   const Concern concern = space_->is_in_shim(address) ? Concern{} : concern_of(thread_, call, space_.get());
-  if (!concern.before && !concern.after && call.number != SYS_getppid) return std::nullopt;
+  if (!concern.any() && call.number != SYS_getppid) return std::nullopt;
   ptrace(PTRACE_INTERRUPT, thread_, 0, 0);
   // With that stop pending, a read or a wait finishes at once or comes back without effect.
   const bool may_try = !concern.before && stack_ != 0 && !space_->next_step(false) &&
@@ -199,6 +199,7 @@ void Tracee::on_entry() {
   awaits_entry_ = false;
   note_start(call_, at_entry.rip);
   const Concern concern = examine(at_entry);
+  begin_futex_wait(at_entry, concern.futex_wait);
   if (concern.before || concern.after) {
     if (stack_ == 0) stack_ = space_->take_stack();
     if (std::optional<SystemCall> step = space_->next_step(stack_ == 0)) {
@@ -214,6 +215,7 @@ void Tracee::on_entry() {
 }
 
 void Tracee::on_exit(long result) {
+  if (sleep_) return end_futex_wait(*sleep_, result);
   const bool was_altered = shim::awaited_outside_group(call_) != 0 || is_exec(call_.number);
   if (was_altered && !before_step_) set(with_call(registers(), call_));
   if (before_step_) {
@@ -238,6 +240,28 @@ void Tracee::on_exit(long result) {
   if (result == -EINTR && wait_ && !space_->is_in_shim(wait_->address))
     ptrace(PTRACE_INTERRUPT, thread_, 0, 0);
   call_.number = -1;
+}
+
+void Tracee::begin_futex_wait(const user_regs_struct& at_entry, bool is_new) {
+  if (sleep_ && call_.number == SYS_restart_syscall) return;  // the kernel has kept the view's address
+  if (!sleep_ || !sleep_->goes_on) {
+    const std::optional<FutexWait> wait = is_new ? FutexWait::of(thread_, call_) : std::nullopt;
+    sleep_ = wait ? std::optional(Sleep{*wait, signal_mask()}) : std::nullopt;
+  }
+  if (sleep_) set(with_call(at_entry, sleep_->wait.next_call()));
+}
+
+// This stop comes before any signal is taken.
+void Tracee::end_futex_wait(Sleep& sleep, long result) {
+  const std::optional<long> outcome = sleep.wait.finish(thread_, result);
+  user_regs_struct back = with_call(registers(), sleep.wait.programs_call());
+  back.rax = outcome.value_or(0);
+  set(outcome ? back : about_to_repeat(back));
+  if (std::exchange(sleep.goes_on, !outcome) == outcome.has_value())
+    set_signal_mask(sleep.signal_mask | (outcome ? 0 : handled_signals(thread_)));
+  call_.number = -1;
+  awaits_entry_ = !outcome || os::is_restart(*outcome) || outcome == os::kRestartByBlock;
+  if (!awaits_entry_) sleep_.reset();
 }
 
 void Tracee::visit(Visit::Moment moment, long result) {
@@ -426,9 +450,10 @@ void Tracee::on_interrupt() {
 bool Tracee::pass_signal_back(int signal, Tracee& first) const {
   // The kernel never aims these at one thread by itself.
   constexpr std::array kForProcess{SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGALRM, SIGTERM, SIGWINCH};
-  const bool first_wants_it = first.saved_ &&
-                              (is_system_v(first.call_.number) || shim::is_plain_wait(first.call_)) &&
-                              (first.saved_->signal_mask >> (signal - 1) & 1) == 0;
+  const uint64_t unwanted = first.sleep_                                      ? first.sleep_->signal_mask
+                            : first.saved_ && is_system_v(first.call_.number) ? first.saved_->signal_mask
+                                                                              : ~uint64_t{0};
+  const bool first_wants_it = this != &first && (unwanted >> (signal - 1) & 1) == 0;
   if (!first_wants_it || saved_ || took_signal_ || std::ranges::count(kForProcess, signal) == 0) return false;
   const siginfo_t info = info_of(thread_);
   if (info.si_code != SI_USER && info.si_code != SI_KERNEL) return false;

@@ -8,6 +8,7 @@
 
 #include "abi/visit.h"
 #include "tracer/concerns.h"
+#include "tracer/futex_wait.h"
 #include "tracer/space.h"
 #include "tracer/waits.h"
 #include "warden/transfer.h"
@@ -71,6 +72,13 @@ class Tracee {
     std::vector<std::byte> vector_state;
   };
 
+  // In a futex of a segment.
+  struct Sleep {
+    FutexWait wait;
+    uint64_t signal_mask;  // the program's
+    bool goes_on = false;  // with another call, before which no handler may run
+  };
+
   // A signal that the shim took from the front of its queue.
   struct Carried {
     siginfo_t signal;
@@ -105,6 +113,8 @@ class Tracee {
   Concern examine(const user_regs_struct& at_entry) const;
   void serve(Concern concern);
   void on_exit(long result);
+  void begin_futex_wait(const user_regs_struct& at_entry, bool is_new);
+  void end_futex_wait(Sleep& sleep, long result);
   void visit(shim::Visit::Moment moment, long result);
   void begin_sleep(user_regs_struct at_entry);
   void end_sleep();
@@ -131,6 +141,7 @@ class Tracee {
   std::optional<Carried> carried_;
   std::optional<Wait> wait_;
   std::optional<Wait> ended_wait_;
+  std::optional<Sleep> sleep_;                // until its next call, if a signal has interrupted it
   std::optional<warden::Transfer> transfer_;  // while it makes calls for the rest of one
   bool has_false_sigpipe_ = false;            // from such a call
   std::map<int, siginfo_t> passed_back_;      // as they were first sent

@@ -179,7 +179,7 @@ std::optional<long> Tracer::on_call(pid_t thread, const programs::SystemCall& ca
   const bool system_v = is_system_v(call.number);
   if (!tracees_.contains(thread) && call.number != SYS_getppid) {
     const Concern concern = concern_of(thread, call, nullptr);
-    if (!concern.before && !concern.after) {
+    if (!concern.any()) {
       // A handler can end a wait in the filter with EINTR, which only a tracer can put right.
       if (has_asynchronous_handler(thread)) attach(thread, 0s);
       return std::nullopt;

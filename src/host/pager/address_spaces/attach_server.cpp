@@ -95,9 +95,8 @@ void AttachServer::handle(ConnectionId id, const Request& request, os::Fd& descr
     const int error = space->check_room((request.flags & SHM_REMAP) != 0 ? request.address : 0);
     return error != 0 ? reply(id, -error) : attach(id, request);
   }
-  if (request.verb == Verb::Mapped && connection.promise) return mapped(id, *space, request.address);
+  if (request.verb == Verb::Mapped && connection.promise) return mapped(id, *space, request);
   if (request.verb == Verb::Zero || request.verb == Verb::ClearLost) return zero(id, *space, request);
-  if (request.verb == Verb::View) return view(id, *space, request.address);
   if (request.verb == Verb::Wake) return wake(id, *space, request);
   if (request.verb != Verb::Cancel) return close(id);
   break_promise(connection);
@@ -169,11 +168,12 @@ void AttachServer::on_result(sysv::CallId call_id, sysv::Result result) {
   reply(call.connection, -ENOMEM);
 }
 
-void AttachServer::mapped(ConnectionId id, Space& space, uint64_t address) {
+void AttachServer::mapped(ConnectionId id, Space& space, const Request& request) {
   Connection& connection = connections_.at(id);
   Mapping mapping = connection.promise->mapping;
-  mapping.start += address;
-  mapping.end += address;
+  mapping.start += request.address;
+  mapping.end += request.address;
+  mapping.view = request.length;
   if (const int error = spaces_.attach(space, mapping)) return reply(id, -error);
   wiring_.caller->confirm_attach(connection.promise->shmid, connection.promise->call);
   connection.promise.reset();
@@ -219,15 +219,6 @@ bool AttachServer::is_alive(ConnectionId id) {
   const auto connection = connections_.find(id);
   Space* space = connection != connections_.end() ? spaces_.find(connection->second.space) : nullptr;
   return space != nullptr && space->alive() && !programs::proc::has_ended(connection->second.host_pid);
-}
-
-void AttachServer::view(ConnectionId id, Space& space, uint64_t address) try {
-  const Mapping* mapping = space.layout().find(address);
-  if (mapping == nullptr) return reply(id, -EFAULT);
-  const os::Fd memfd = segments_.file(mapping->segment).open(false);
-  reply(id, mapping->page_at(address) * kPageSize, memfd.get());
-} catch (const std::system_error&) {
-  reply(id, -ENOMEM);
 }
 
 void AttachServer::wake(ConnectionId id, Space& space, const Request& request) {

@@ -61,10 +61,9 @@ class AttachServer final : private sysv::Waiter {
   void handle(ConnectionId id, const Request& request, os::Fd& descriptor);
   std::optional<programs::Identity> identify(ConnectionId id, const Request& request);
   void attach(ConnectionId id, const Request& request);
-  void mapped(ConnectionId id, Space& space, uint64_t address);
+  void mapped(ConnectionId id, Space& space, const Request& request);
   void zero(ConnectionId id, Space& space, const Request& request);
   bool is_alive(ConnectionId id);
-  void view(ConnectionId id, Space& space, uint64_t address);
   void wake(ConnectionId id, Space& space, const Request& request);
   void break_promise(Connection& connection);
   void reply(ConnectionId id, int64_t value, int descriptor = -1, std::string_view reason = {});

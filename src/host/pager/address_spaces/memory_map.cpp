@@ -1,5 +1,7 @@
 #include "pager/address_spaces/memory_map.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 namespace keyspan::pager {
@@ -61,7 +63,7 @@ Mapping Mapping::slice(uint64_t from, uint64_t to) const {
 void MemoryMap::add(const Mapping& mapping) {
   unmap(mapping.start, mapping.end);
   insert(mapping);
-  record(mapping.segment, 1);
+  record(mapping, 1);
 }
 
 void MemoryMap::unmap(uint64_t start, uint64_t end) {
@@ -70,9 +72,9 @@ void MemoryMap::unmap(uint64_t start, uint64_t end) {
     for (auto [from, to] : {std::pair(mapping.start, start), std::pair(end, mapping.end)}) {
       if (from >= to) continue;
       insert(mapping.slice(from, to));
-      record(mapping.segment, 1);
+      record(mapping, 1);
     }
-    record(mapping.segment, -1);
+    record(mapping, -1);
   }
 }
 
@@ -94,7 +96,7 @@ std::vector<Move> MemoryMap::follow(std::span<const Shift> shifts) {
       mapping.end += *to - start;
       moves.push_back({from, mapping});
       moved.add(mapping);
-      record(mapping.segment, 1);
+      record(mapping, 1);
     }
   }
   for (const Move& move : moves) {
@@ -108,7 +110,7 @@ std::vector<Move> MemoryMap::follow(std::span<const Shift> shifts) {
 void MemoryMap::inherit(std::span<const Move> moves) {
   std::vector<Mapping> possible;
   for (const auto& [from, mapping] : moves) {
-    if (find(from) == nullptr || overlapping(mapping.start, mapping.end).empty()) possible.push_back(mapping);
+    if (at(from) == nullptr || overlapping(mapping.start, mapping.end).empty()) possible.push_back(mapping);
   }
   for (const Mapping& mapping : possible) add(mapping);
 }
@@ -128,7 +130,7 @@ bool MemoryMap::survey(Surveyor& kernel) {
     if (*found == believed) continue;
     for (const Mapping& mapping : believed) erase(mapping);
     for (const Mapping& mapping : *found) insert(mapping);
-    record(run.segment, std::ssize(*found) - std::ssize(believed));
+    record(run, std::ssize(*found) - std::ssize(believed));
     next = mappings_.lower_bound(run.end);
   }
   return true;
@@ -137,11 +139,42 @@ bool MemoryMap::survey(Surveyor& kernel) {
 MemoryMap MemoryMap::fork() const {
   MemoryMap child = *this;
   child.changes_.clear();
-  for (const auto& [segment, starts] : starts_) child.record(segment, starts.size());
+  for (const auto& [segment, starts] : starts_) child.record({.segment = segment}, starts.size());
   return child;
 }
 
 const Mapping* MemoryMap::find(uint64_t address) const {
+  const Mapping* mapping = at(address);
+  return mapping != nullptr && (!mapping->is_view || maps(mapping->segment)) ? mapping : nullptr;
+}
+
+bool MemoryMap::is_in_view(uint64_t address) const {
+  const Mapping* mapping = at(address);
+  return mapping != nullptr && mapping->is_view;
+}
+
+const Mapping* MemoryMap::lowest() const {
+  const auto found = std::ranges::find_if(mappings_, [](const auto& entry) { return !entry.second.is_view; });
+  return found == mappings_.end() ? nullptr : &found->second;
+}
+
+uint64_t MemoryMap::view_of(const Mapping& attachment) const {
+  const Mapping* view = at(attachment.view);
+  const bool shows_it = view != nullptr && view->is_view && view->segment == attachment.segment &&
+                        view->first == 0 && view->pages().end() >= attachment.pages().end();
+  return shows_it ? view->address_of(attachment.first) : 0;
+}
+
+const Mapping* MemoryMap::unused_view() const {
+  absl::flat_hash_set<uint64_t> used;
+  for (const auto& [start, mapping] : mappings_) used.insert(mapping.view);
+  for (const auto& [start, mapping] : mappings_) {
+    if (mapping.is_view && !used.contains(start)) return &mapping;
+  }
+  return nullptr;
+}
+
+const Mapping* MemoryMap::at(uint64_t address) const {
   const auto after = mappings_.upper_bound(address);
   if (after == mappings_.begin()) return nullptr;
   const Mapping& mapping = std::prev(after)->second;
@@ -151,6 +184,7 @@ const Mapping* MemoryMap::find(uint64_t address) const {
 std::vector<Mapping> MemoryMap::runs() const {
   std::vector<Mapping> joined;
   for (const auto& [start, mapping] : mappings_) {
+    if (mapping.is_view) continue;
     if (!joined.empty() && joined.back().is_continued_by(mapping)) {
       joined.back().end = mapping.end;
     } else {
@@ -162,7 +196,7 @@ std::vector<Mapping> MemoryMap::runs() const {
 
 std::vector<Mapping> MemoryMap::overlapping(uint64_t start, uint64_t end) const {
   std::vector<Mapping> found;
-  if (const Mapping* first = find(start)) start = first->start;
+  if (const Mapping* first = at(start)) start = first->start;
   for (auto it = mappings_.lower_bound(start); it != mappings_.end() && it->first < end; ++it) {
     found.push_back(it->second);
   }
@@ -172,19 +206,28 @@ std::vector<Mapping> MemoryMap::overlapping(uint64_t start, uint64_t end) const 
 void MemoryMap::insert(const Mapping& mapping) {
   ++version_;
   mappings_.emplace(mapping.start, mapping);
-  starts_[mapping.segment].insert(mapping.start);
+  if (mapping.is_view) {
+    ++views_;
+  } else {
+    starts_[mapping.segment].insert(mapping.start);
+  }
 }
 
 void MemoryMap::erase(const Mapping& mapping) {
   ++version_;
   mappings_.erase(mapping.start);
+  if (mapping.is_view) {
+    --views_;
+    return;
+  }
   const auto starts = starts_.find(mapping.segment);
   starts->second.erase(mapping.start);
   if (starts->second.empty()) starts_.erase(starts);
 }
 
-void MemoryMap::record(pages::SegmentId segment, int32_t count) {
-  if (count == 0) return;
+void MemoryMap::record(const Mapping& mapping, int32_t count) {
+  if (count == 0 || mapping.is_view) return;
+  const pages::SegmentId segment = mapping.segment;
   if (!changes_.empty() && changes_.back().segment == segment && (changes_.back().count > 0) == (count > 0)) {
     changes_.back().count += count;
   } else {

@@ -23,12 +23,14 @@ struct Mapping {
   pages::PageIndex first = 0;  // the page at `start`
   uint64_t segment_pages = 0;  // mremap can grow a mapping past them
   bool read_only = false;
+  bool is_view = false;  // see abi/attach_steps.h; such a mapping is not counted
+  uint64_t view = 0;     // where an attachment's view was put
 
   pages::PageRange pages() const { return {first, (end - start) / pages::kPageSize}; }
   pages::PageIndex page_at(uint64_t address) const { return first + (address - start) / pages::kPageSize; }
   uint64_t address_of(pages::PageIndex page) const { return start + (page - first) * pages::kPageSize; }
 
-  // The same view of the segment, between other addresses.
+  // The same mapping, between other addresses.
   Mapping slice(uint64_t from, uint64_t to) const;
 
   bool is_continued_by(const Mapping& next) const { return next == slice(end, next.end); }
@@ -84,10 +86,18 @@ class MemoryMap {
   // A child's layout, in which every mapping is new.
   MemoryMap fork() const;
 
+  // A view is found only while its segment has an attachment here. The methods after these two ignore views.
   const Mapping* find(uint64_t address) const;
-  const Mapping* lowest() const { return mappings_.empty() ? nullptr : &mappings_.begin()->second; }
+  bool is_in_view(uint64_t address) const;
+
+  const Mapping* lowest() const;
   bool maps(pages::SegmentId segment) const { return starts_.contains(segment); }
-  size_t size() const { return mappings_.size(); }
+  size_t size() const { return mappings_.size() - views_; }
+  size_t views() const { return views_; }
+
+  // Where an attachment's view shows its first page, or 0 if the view is not whole.
+  uint64_t view_of(const Mapping& attachment) const;
+  const Mapping* unused_view() const;
 
   // Mappings that continue one another, joined. In order of address.
   std::vector<Mapping> runs() const;
@@ -105,14 +115,16 @@ class MemoryMap {
   std::vector<Change> take_changes() { return std::exchange(changes_, {}); }
 
  private:
+  const Mapping* at(uint64_t address) const;
   std::vector<Mapping> overlapping(uint64_t start, uint64_t end) const;
   void insert(const Mapping& mapping);
   void erase(const Mapping& mapping);
-  void record(pages::SegmentId segment, int32_t count);
+  void record(const Mapping& mapping, int32_t count);
 
   absl::btree_map<uint64_t, Mapping> mappings_;  // by start
   absl::flat_hash_map<pages::SegmentId, absl::btree_set<uint64_t>> starts_;
   std::vector<Change> changes_;
+  size_t views_ = 0;
   uint64_t version_ = 0;
 };
 

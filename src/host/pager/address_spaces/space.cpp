@@ -82,10 +82,21 @@ int Space::check_room(uint64_t replaced) {
 
 int Space::guard(const Mapping& mapping) {
   if (mapping.end <= mapping.start || mapping.end > uint64_t{1} << kAddressBits) return EINVAL;
-  if (layout_.size() >= kMaxPieces) return ENOMEM;
+  const uint64_t length = mapping.end - mapping.start;
+  if (mapping.view > (uint64_t{1} << kAddressBits) - length) return EINVAL;
+  if (layout_.size() >= kMaxPieces || layout_.views() >= 2 * kMaxPieces) return ENOMEM;
   // An unread event may be about what was at this address before.
   if (is_changing()) return EAGAIN;
-  if (const int error = userfault_.guard_segment(mapping.start, mapping.end - mapping.start)) return error;
+  if (const int error = userfault_.guard_segment(mapping.start, length)) return error;
+  if (mapping.view != 0) {
+    if (const int error = userfault_.guard_segment(mapping.view, length)) return error;
+    layout_.add({.start = mapping.view,
+                 .end = mapping.view + length,
+                 .segment = mapping.segment,
+                 .segment_pages = mapping.segment_pages,
+                 .read_only = true,
+                 .is_view = true});
+  }
   layout_.add(mapping);
   return 0;
 }
@@ -100,12 +111,18 @@ void Space::answer(uint64_t door_page) {
   if (!is_settled()) return userfault_.wake(address, kPageSize);
   Listing listing{.token = token_, .version = layout_.version()};
   if (door_page >= kBells) {
-    if (std::exchange(runs_version_, layout_.version()) != layout_.version()) runs_ = layout_.runs();
+    if (std::exchange(runs_version_, layout_.version()) != layout_.version()) {
+      runs_ = layout_.runs();
+      const Mapping* unused = layout_.unused_view();
+      unused_view_ = unused != nullptr ? *unused : Mapping();
+    }
+    listing.unused_view = unused_view_.start;
+    listing.unused_view_length = unused_view_.end - unused_view_.start;
     listing.total = runs_.size();
     const uint64_t first = (door_page - kBells) * Listing::kPieces;
     for (uint64_t i = 0; i < Listing::kPieces && first + i < runs_.size(); ++i) {
       const Mapping& run = runs_[first + i];
-      listing.pieces[i] = {run.start, run.end, run.segment, run.first, run.read_only};
+      listing.pieces[i] = {run.start, run.end, run.segment, run.first, run.read_only, layout_.view_of(run)};
     }
   }
   if (userfault_.fill(address, &listing) != 0) userfault_.wake(address, kPageSize);
@@ -218,6 +235,13 @@ bool Space::poison(const Mapping& mapping, PageIndex page) {
   if (error != 0 && error != EAGAIN) return false;  // a late call may yet do it
   poisoned_.insert(page_numbers(address, kPageSize));
   return error == 0;
+}
+
+void Space::poison_view(uint64_t address) {
+  address -= address % kPageSize;
+  userfault_.unprotect(address, kPageSize);
+  userfault_.poison(address);
+  userfault_.wake(address, kPageSize);
 }
 
 std::vector<uint64_t> Space::some_poisoned(size_t limit) {

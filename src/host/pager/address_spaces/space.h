@@ -54,7 +54,7 @@ class Space {
   // or an errno. Ask first: what a mapping has replaced cannot be put back.
   int check_room(uint64_t replaced);
 
-  // Starts guarding a new attachment. Returns 0 or an errno.
+  // Starts guarding a new attachment, and its view. Returns 0 or an errno.
   int guard(const Mapping& mapping);
 
   // MemoryMap::survey. If the space is changing, wants_survey() stays true.
@@ -87,6 +87,9 @@ class Space {
 
   // Makes a page give SIGBUS, until it is granted through that mapping. Returns whether it does.
   bool poison(const Mapping& mapping, pages::PageIndex page);
+
+  // The same for good, in a view that has outlived its segment's attachments.
+  void poison_view(uint64_t address);
 
   // Addresses of at most `limit` poisoned pages, a different part of them each time.
   std::vector<uint64_t> some_poisoned(size_t limit);
@@ -140,6 +143,7 @@ class Space {
   pages::PageRange last_pages_;
   bool wants_survey_ = false;
   std::vector<Mapping> runs_;  // for the door, as of runs_version_
+  Mapping unused_view_;        // the same
   uint64_t runs_version_ = 0;
   absl::flat_hash_map<pages::SegmentId, RangeSet> writable_;  // at least every page that can be written
   RangeSet poisoned_;                                         // by address / kPageSize

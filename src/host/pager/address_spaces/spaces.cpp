@@ -270,6 +270,7 @@ void Spaces::serve(AddressSpaceId id, const Trap& trap) {
   }
   const Mapping* mapping = space->layout().find(trap.address);
   if (mapping != nullptr) return on_trap(*space, *mapping, trap);
+  if (space->layout().is_in_view(trap.address)) return space->poison_view(trap.address);
   if (const std::optional<uint64_t> page = space->door_page(trap.address)) {
     note_caller(entries_.at(id), trap.thread);
     return *page < kBells ? ring(id, static_cast<Bell>(*page), trap.thread) : space->answer(*page);

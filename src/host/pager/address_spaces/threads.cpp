@@ -3,9 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
-#include <linux/futex.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 
 #include <atomic>
 #include <csignal>
@@ -21,17 +19,6 @@ namespace keyspan::pager {
 namespace {
 
 constexpr int kMaxWriters = 16;
-
-// Among the fields of /proc/THREAD/syscall.
-constexpr size_t kFifthArgument = 5;
-constexpr size_t kSixthArgument = 6;
-
-// See kViewTag.
-std::optional<uint64_t> tagged_word(const std::vector<std::string>& fields, size_t field) {
-  if (fields.size() <= field) return std::nullopt;
-  const uint64_t word = std::strtoull(fields[field].c_str(), nullptr, 16) ^ kViewTag;
-  return word >> kAddressBits == 0 ? std::optional(word) : std::nullopt;
-}
 
 std::vector<std::string> proc_fields(pid_t thread, const char* name) {
   const os::Fd file = os::open_proc(thread, name);
@@ -53,14 +40,6 @@ Activity activity_of(Space& space, pid_t thread) {
   activity.call = std::strtol(fields[0].c_str(), nullptr, 10);
   for (size_t i = 0; i < activity.arguments.size(); ++i) {
     activity.arguments[i] = std::strtoull(fields[i + 1].c_str(), nullptr, 16);
-  }
-  if (activity.call == SYS_futex_waitv) {
-    if (const std::optional<uint64_t> word = tagged_word(fields, kSixthArgument))
-      return {.call = SYS_futex, .arguments = {*word, FUTEX_WAIT, activity.arguments[1] >> 32}};
-  }
-  if ((activity.call == SYS_futex || activity.call == SYS_restart_syscall) &&
-      (activity.arguments[1] & ~FUTEX_CLOCK_REALTIME) == FUTEX_WAIT_BITSET) {
-    activity.arguments[0] = tagged_word(fields, kFifthArgument).value_or(activity.arguments[0]);
   }
   return activity;
 }

@@ -16,8 +16,8 @@ namespace keyspan::pager {
 // What a thread is doing. One that has gone is neither running nor in a call.
 struct Activity {
   bool running = false;
-  long call = -1;                       // the system call that it sleeps in
-  std::array<uint64_t, 3> arguments{};  // a wait through a view shows as the program's own call
+  long call = -1;  // the system call that it sleeps in
+  std::array<uint64_t, 3> arguments{};
 };
 
 // The kernel makes this wait for an exec, so a thread that cannot be looked at just now counts as running.

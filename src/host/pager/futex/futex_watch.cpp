@@ -130,7 +130,8 @@ void FutexWatch::on_shift(Space& space) {
     const Activity activity = activity_of(space, thread);
     const auto places = places_of(space, thread, activity);
     const uint64_t address = activity.arguments[0];
-    if (places.empty() || !space.is_shifting(address)) continue;
+    // A view names nothing once its attachment has gone.
+    if (places.empty() || !(space.is_shifting(address) || space.layout().is_in_view(address))) continue;
     segments_.hold(places.front().segment);
     if (const auto old = strays_.extract(thread)) segments_.release(old.mapped().place.segment);
     strays_[thread] = {space.id(), address, places.front()};

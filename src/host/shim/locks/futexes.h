@@ -1,13 +1,13 @@
 #pragma once
 
-// Futex calls on a word in a segment, other than those inside the shared libc. See pager/futex/futex_watch.h
-// for how sleepers are woken.
+// Futex calls on a word in a segment. See pager/futex/futex_watch.h for how sleepers are woken.
 
 #include <linux/futex.h>
+#include <sys/syscall.h>
 
 #include <optional>
 
-#include "abi/visit.h"
+#include "abi/marshal.h"
 
 namespace keyspan::shim {
 
@@ -16,6 +16,9 @@ inline constexpr int kFutexWaitv = 449;
 inline constexpr int kFutexWake = 454;
 inline constexpr int kFutexWait = 455;
 inline constexpr int kFutexRequeue = 456;
+
+// The kernel gives EFAULT if a view's page leaves just as it looks the futex up, so the call is made again.
+inline constexpr int kTriesOnView = 4;
 
 // Whether the call needs care if its word is in a segment.
 constexpr bool may_reach_other_nodes(const programs::SystemCall& call) {
@@ -39,7 +42,7 @@ constexpr bool is_plain_wait(const programs::SystemCall& call) {
 // Takes any system call. Returns its value or -errno if it was such a call, and has been made or refused.
 std::optional<long> segment_futex(const programs::SystemCall& call);
 
-// The same for a wait that segment_futex() has left.
-std::optional<long> segment_futex_wait(const programs::SystemCall& call, const Visit* visit = nullptr);
+// The same for a wait that segment_futex() has left. It makes only futex calls, so any sandbox allows it.
+std::optional<long> segment_futex_wait(const programs::SystemCall& call);
 
 }  // namespace keyspan::shim

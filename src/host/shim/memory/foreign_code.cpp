@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "abi/executable_addresses.h"
+#include "shim/locks/libc_waits.h"
 #include "shim/memory/segment_door.h"
 #include "shim/runtime/agent.h"
 #include "shim/runtime/kernel.h"
@@ -64,6 +65,10 @@ void note_new_library() { sought_stats = false; }
 void inspect_all_code() {
   if (inspected) return;
   inspect(0, kAllMemory, on_libraries_changed);
+  if (_r_debug.r_brk != 0) {  // the resident shim has no loader, and the tracer sees its program's waits
+    const SignalsBlocked blocked;
+    persist(kInspectCall, &keyspan_wait_detours, 0, &gnu_get_libc_version, 0, 0, Sought::LibcWaits);
+  }
   inspected = true;
 }
 

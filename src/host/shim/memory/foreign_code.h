@@ -24,8 +24,9 @@ inline constexpr uint64_t kAllMemory = UINT64_MAX;
 // The sixth argument of the first.
 enum class Sought : uint8_t {
   SegmentCalls,
-  Stats,         // in libraries, by a number that is in the code
-  PossibleStats  // also by a number that is not
+  Stats,          // in libraries, by a number that is in the code
+  PossibleStats,  // also by a number that is not
+  LibcWaits       // which are then led to the detours at the first argument; see shim/locks/libc_waits.h
 };
 
 // Whether a library may have made a stat that nothing saw. False if none has been loaded since the last call.

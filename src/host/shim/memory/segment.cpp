@@ -31,6 +31,7 @@ long map_segment(int id, const void* address, int flags) {
   const pager::Attached attached = pager::attach(link, id, wanted, flags);
   if (failed(attached.address)) return attached.address;
   forget_listing();
+  if ((flags & SHM_REMAP) != 0) unmap_unused_views();
   if ((flags & SHM_EXEC) != 0) inspect_new_code(attached.address, attached.length);
   for (uint64_t seen = longest;
        attached.length > seen && !longest.compare_exchange_weak(seen, attached.length);) {
@@ -64,6 +65,7 @@ long detach_segment(const void* address) {
   }
   if (!segment) return -EINVAL;
   ring(pager::Bell::Release);  // the first answer may have been to another thread's earlier ring
+  unmap_unused_views();
   return 0;
 }
 

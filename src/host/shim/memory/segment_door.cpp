@@ -32,7 +32,7 @@ class Snapshot {
     const volatile Listing& page = door[kBells + index / Listing::kPieces];
     const volatile Piece& piece = page.pieces[index % Listing::kPieces];
     torn_ |= page.version != version_;
-    const Piece copy{piece.start, piece.end, piece.segment, piece.page, piece.read_only};
+    const Piece copy{piece.start, piece.end, piece.segment, piece.page, piece.read_only, piece.view};
     torn_ |= page.version != version_;
     return copy;
   }
@@ -63,6 +63,15 @@ void ring(pager::Bell bell) {
 
 void forget_listing() {
   if (guarded) discard(kBells);
+}
+
+std::span<const std::byte> unused_view() {
+  const volatile Listing& page = door[kBells];
+  for (;;) {
+    const uint64_t version = page.version;
+    const std::span view(reinterpret_cast<const std::byte*>(page.unused_view), page.unused_view_length);
+    if (page.version == version) return view;
+  }
 }
 
 std::optional<Piece> first_piece(uintptr_t start, uint64_t length) {

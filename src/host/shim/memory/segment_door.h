@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 
 #include "abi/pager_protocol.h"
 
@@ -30,6 +31,9 @@ void forget_listing();
 
 // The first piece of an attachment that overlaps a range. Usually no more than a few loads.
 std::optional<Piece> first_piece(uintptr_t start, uint64_t length);
+
+// A view whose attachment has gone, if there is one.
+std::span<const std::byte> unused_view();
 
 inline bool touches_segment(uintptr_t start, uint64_t length) {
   return first_piece(start, length).has_value();

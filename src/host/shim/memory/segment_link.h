@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "abi/pager_protocol.h"
+#include "shim/memory/views.h"
 #include "shim/runtime/descriptors.h"
 #include "shim/signals/signals_blocked.h"
 
@@ -19,9 +20,7 @@ class PagerLink {
   // Puts the address space under guard, unless it is. Returns 0 or -errno.
   long guard();
 
-  // For a request that can be done without, since ask() ends a program that cannot reach the agent.
-  bool can_connect();
-
+  static long map_view(uint64_t length, int memfd) { return shim::map_view(length, memfd); }
   long ask(pager::Request request, int send = -1, int* received = nullptr);
 
   template <class... Arguments>

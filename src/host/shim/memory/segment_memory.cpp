@@ -32,6 +32,7 @@ long change(Bell bell, long number, uintptr_t start, size_t length, Rest... rest
   const bool concerned = touches_segment(start, length);
   const long result = raw(number, start, length, rest...);
   if (concerned) ring(bell);
+  if (concerned && bell == Bell::Settle) unmap_unused_views();
   return result;
 }
 
@@ -57,6 +58,7 @@ long remap(uintptr_t from, size_t length, size_t new_length, int flags, uintptr_
   const bool covers_segment = (flags & MREMAP_FIXED) != 0 && touches_segment(to, new_length);
   const long result = raw(SYS_mremap, from, length, new_length, flags, to);
   if (moves_segment || covers_segment) ring(Bell::Recount);
+  if (covers_segment) unmap_unused_views();
   if (is_placed_code(from) && !failed(result)) inspect_new_code(result, whole_pages(new_length));
   return result;
 }

@@ -111,7 +111,6 @@ std::optional<long> before(Visit& visit) {
       return allows_segments() ? attach_segment(a, reinterpret_cast<void*>(b), c) : -ENOTSUP;
     default:
       if (const std::optional<long> result = segment_futex(call)) return result;
-      if (const std::optional<long> result = segment_futex_wait(call, &visit)) return result;
       if (long result = 0; segment_syscall(call.number, call.arguments, result)) return result;
       return std::nullopt;
   }

@@ -1,0 +1,70 @@
+#include "shim/locks/libc_waits.h"
+
+#include "shim/locks/futexes.h"
+#include "shim/runtime/kernel.h"
+
+static_assert(keyspan::shim::kDetourRoom == 3072);
+
+// It keeps what a system call keeps: the red zone, and every register but rax, rcx and r11. To an unwinder it
+// looks like a call from libc, so a waiting thread can be cancelled.
+asm(R"(
+  .pushsection .text.keyspan_wait_detours, "ax"
+  .globl keyspan_wait_detours
+  .hidden keyspan_wait_detours
+keyspan_wait_detours:
+  .skip 3072, 0xcc
+keyspan_libc_futex:
+  .cfi_startproc
+  .cfi_def_cfa_offset 0
+  .cfi_register %rip, %rcx
+  lea -128(%rsp), %rsp
+  .cfi_adjust_cfa_offset 128
+  push %rcx
+  .cfi_adjust_cfa_offset 8
+  .cfi_rel_offset %rip, 0
+  push %rbp
+  .cfi_adjust_cfa_offset 8
+  .cfi_rel_offset %rbp, 0
+  mov %rsp, %rbp
+  .cfi_def_cfa_register %rbp
+  pushfq
+  .irp word, r9, r8, r10, rdx, rsi, rdi, rax
+  push %\word
+  .endr
+  mov %rsp, %rdi
+  and $-16, %rsp
+  sub $256, %rsp
+  .irp n, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15
+  movaps %xmm\n, \n * 16(%rsp)
+  .endr
+  call keyspan_make_libc_futex
+  .irp n, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15
+  movaps \n * 16(%rsp), %xmm\n
+  .endr
+  lea -56(%rbp), %rsp
+  .irp word, rdi, rsi, rdx, r10, r8, r9
+  pop %\word
+  .endr
+  popfq
+  pop %rbp
+  .cfi_def_cfa %rsp, 136
+  .cfi_restore %rbp
+  pop %rcx
+  .cfi_adjust_cfa_offset -8
+  .cfi_register %rip, %rcx
+  lea 128(%rsp), %rsp
+  .cfi_adjust_cfa_offset -128
+  jmp *%rcx
+  .cfi_endproc
+  .popsection
+)");
+
+namespace keyspan::shim {
+
+extern "C" [[gnu::used]] long keyspan_make_libc_futex(const programs::SystemCall& call) {
+  if (const std::optional<long> result = segment_futex_wait(call)) return *result;
+  const auto& [a, b, c, d, e, f] = call.arguments;
+  return raw(call.number, a, b, c, d, e, f);
+}
+
+}  // namespace keyspan::shim

@@ -1,0 +1,77 @@
+#include "tracer/wait_sites.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "os/proc.h"
+#include "shim/locks/libc_waits.h"
+#include "tracer/call_sites.h"
+
+namespace keyspan::tracer {
+namespace {
+
+using namespace std::string_view_literals;
+
+constexpr std::string_view kFutexNumber = "\xca\0\0\0"sv;
+constexpr std::string_view kJump = "\xe9";
+constexpr std::string_view kShortJump = "\xeb";
+constexpr std::string_view kAddressToRcx = "\x48\x8d\x0d";
+constexpr char kUnused = '\xcc';
+constexpr uint64_t kCallSize = 2;
+
+// Instructions for one place in the process.
+struct Patch {
+  uint64_t end() const { return start + bytes.size(); }
+
+  // Adds one that ends with its distance from `target`.
+  template <class Distance = int32_t>
+  Patch& add(std::string_view opcode, uint64_t target) {
+    bytes += opcode;
+    const auto distance = static_cast<int64_t>(target - end() - sizeof(Distance));
+    reaches &= std::in_range<Distance>(distance);
+    bytes.append(reinterpret_cast<const char*>(&distance), sizeof(Distance));
+    return *this;
+  }
+
+  bool write(const os::Fd& memory) const {
+    return reaches && pwrite(memory.get(), bytes.data(), bytes.size(), start) == std::ssize(bytes);
+  }
+
+  uint64_t start = 0;
+  std::string bytes;
+  bool reaches = true;
+};
+
+}  // namespace
+
+void divert_waits(pid_t thread, const os::Fd& memory, std::span<const Library> libc, uint64_t room) {
+  if (char first = 0; pread(memory.get(), &first, 1, room) != 1 || first != kUnused) return;
+  const uint64_t entry = room + shim::kDetourRoom;
+  std::vector<Code> functions;
+  for (const Library& library : libc)
+    std::ranges::move(library.functions_with(kFutexNumber), std::back_inserter(functions));
+  std::set<uint64_t> fatal;
+  for (const auto& [start, code] : functions) {
+    if (const std::optional<size_t> last = find_last_call(code)) fatal.insert(start + *last);
+  }
+  const bool has_one_thread = os::threads_of(thread).size() == 1;
+  for (const auto& [start, code] : functions) {
+    const auto never_returns = [&fatal, base = start](size_t offset) {
+      return fatal.contains(base + offset);
+    };
+    for (const auto& [from, call, padding] : find_waits_in_function(code, has_one_thread, never_returns)) {
+      Patch detour{room, code.substr(from, call - from)};
+      detour.add(kAddressToRcx, start + call + kCallSize).add(kJump, entry);
+      if (detour.end() > entry || !detour.write(memory) ||
+          !Patch{start + padding.value_or(from)}.add(kJump, detour.start).write(memory))
+        return;
+      if (padding) Patch{start + from}.add<int8_t>(kShortJump, start + *padding).write(memory);
+      room = detour.end();
+    }
+  }
+}
+
+}  // namespace keyspan::tracer

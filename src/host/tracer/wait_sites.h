@@ -1,0 +1,16 @@
+#pragma once
+
+#include <span>
+
+#include "os/fd.h"
+#include "tracer/library.h"
+
+namespace keyspan::tracer {
+
+// Leads the shared libc's futex waits to the shim, which makes those in segments on a view. The filter cannot
+// report them, since every pthread_join of every program would then wait for the tracer.
+//
+// `room` is shim::keyspan_wait_detours in the process whose memory this is. A second call does nothing.
+void divert_waits(pid_t thread, const os::Fd& memory, std::span<const Library> libc, uint64_t room);
+
+}  // namespace keyspan::tracer

@@ -1,0 +1,147 @@
+"""A node whose threads only sleep on a page has no right to write it, however often their waits restart."""
+
+import ctypes
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from conda_forge import Glibc
+from localcluster import LocalCluster, eventually, run_checked
+from support import cgroup_of, program_of
+from test_escapes import DYNAMIC
+
+IDLER = DYNAMIC.with_name("idler")
+KINDS, UNTIMED = 7, 5
+DATA = ["7"] * KINDS
+
+
+class Idler:
+    """Has a thread asleep in each kind of wait."""
+
+    def __init__(self, cluster, node, program, *jail, tool=IDLER, under=(), **options):
+        self.cluster, self.tool = cluster, tool
+        self.segment = cluster.run(0, [tool, "make"]).stdout.strip()
+        self.runner = cluster.start(node, [*under, program, "wait", self.segment, *jail], stdout=subprocess.PIPE, **options)
+        self.pid = program_of(self.runner)
+        eventually(lambda: len(self.sleeps()) == KINDS)
+
+    def sleeps(self):
+        """How often each thread that is asleep in a futex has gone to sleep."""
+        threads = sorted(Path(f"/proc/{self.pid}/task").iterdir())
+        counts = {int(thread.name): (thread / "schedstat").read_text().split()[2] for thread in threads}
+        return {int(thread.name): counts[int(thread.name)] for thread in threads if "futex" in (thread / "wchan").read_text()}
+
+    def restart(self, disturb, threads=KINDS):
+        before = self.sleeps()
+        disturb()
+        eventually(lambda: len(now := self.sleeps()) == KINDS and len(now.items() - before.items()) >= threads)
+
+    def restart_in_every_way(self):
+        self.restart(lambda: [ctypes.CDLL(None).tgkill(self.pid, thread, signal.SIGUSR1) for thread in self.sleeps()], UNTIMED)
+        self.restart(self.stop_and_continue)
+
+    def stop_and_continue(self):
+        os.kill(self.pid, signal.SIGSTOP)
+        eventually(lambda: not self.sleeps())
+        os.kill(self.pid, signal.SIGCONT)
+
+    def ask(self, action):
+        return self.cluster.run(0, [self.tool, action, self.segment]).stdout.split()
+
+
+def check_idle_waits(cluster, program, *jail, **options):
+    idler = Idler(cluster, 2, program, *jail, **options)
+
+    def pages_saved():
+        assert idler.ask("read") == DATA
+        return cluster.ask_agent(2, "activity")["counters"]["pages_saved"]
+
+    before = pages_saved()
+    idler.restart_in_every_way()
+    after = pages_saved()
+    assert idler.ask("free") == DATA
+    assert idler.runner.communicate()[0] == f"{KINDS}\n"
+    assert after == before
+
+
+@pytest.mark.parametrize("jail", ["none", "chroot", "filter"])
+@pytest.mark.parametrize("linking", ["", "-static"])
+def test_a_restarted_wait_puts_no_page_at_risk(cluster, tmp_path, linking, jail):
+    check_idle_waits(cluster, f"{IDLER}{linking}", jail, cwd=tmp_path)
+
+
+@pytest.mark.parametrize("version", ["2.17", "2.28", "2.34"])
+def test_nor_does_one_in_an_older_glibc(cluster, tmp_path, version):
+    glibc = Glibc(version)
+    loader = f"-Wl,--dynamic-linker={glibc.loader},-rpath,{glibc.libraries}"
+    program = glibc.build(tmp_path / "idler", Path(__file__).with_name("idler.c"), loader, "-lpthread")
+    check_idle_waits(cluster, program, tool=program)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: futex-wait-loses-page")
+def test_nor_does_one_with_no_address_space_to_spare(cluster):
+    check_idle_waits(cluster, IDLER, under=["prlimit", f"--as={1 << 30}"])
+
+
+def test_a_crash_after_a_freeze_loses_no_page_that_was_only_slept_on(tmp_path):
+    (tmp_path / "config.toml").write_text("[pages]\nlost_wait_ms = 1000\n")
+    with LocalCluster(4, ["--config", tmp_path / "config.toml"]) as cluster:
+        idlers = [Idler(cluster, 3, f"{IDLER}{linking}") for linking in ("", "-static")]
+
+        def freeze_and_thaw():
+            (cgroup / "cgroup.freeze").write_text("1")
+            eventually(lambda: "frozen 1" in (cgroup / "cgroup.events").read_text())
+            (cgroup / "cgroup.freeze").write_text("0")
+
+        assert [idler.ask("read") for idler in idlers] == [DATA] * 2
+        for idler in idlers:
+            cgroup = cgroup_of(idler.pid)
+            idler.restart(freeze_and_thaw)
+        cluster.drill("crash", 3)
+        assert [idler.ask("read") for idler in idlers] == [DATA] * 2
+
+
+CANCELLER = """#include <pthread.h>
+#include <semaphore.h>
+#include <sys/shm.h>
+#include <unistd.h>
+int unwound;
+void note(int* unused) { unwound = 1; }
+void* wait_for(void* semaphore) {
+  __attribute__((cleanup(note))) int guard;
+  return (void*)(long)sem_wait(semaphore);
+}
+int main(void) {
+  sem_t* semaphore = shmat(shmget(IPC_PRIVATE, sizeof(sem_t), 0600), 0, 0);
+  sem_init(semaphore, 1, 0);
+  pthread_t thread;
+  pthread_create(&thread, 0, wait_for, semaphore);
+  read(0, &(char){0}, 1);
+  pthread_cancel(thread);
+  pthread_join(thread, 0);
+  return !unwound;
+}"""
+
+
+@pytest.mark.parametrize("linking", ["-pie", "-static"])
+def test_a_cancelled_wait_unwinds_its_callers(cluster, tmp_path, linking):
+    run_checked(["gcc", "-fexceptions", linking, "-x", "c", "-", "-o", tmp_path / "user"], input=CANCELLER)
+    with cluster.start(0, [tmp_path / "user"], stdin=subprocess.PIPE) as runner:
+        threads = Path(f"/proc/{program_of(runner)}/task")
+        eventually(lambda: any("futex" in place.read_text() for place in threads.glob("*/wchan")))
+    assert runner.returncode == 0
+
+
+@pytest.mark.parametrize("removal", ["libc.shmdt(start)", "libc.munmap(start, 8192)", "libc.mmap(start, 8192, 0, 0x32, -1, None)"])
+def test_a_view_ends_with_its_attachment(cluster, removal):
+    script = f"""import ctypes
+libc = ctypes.CDLL(None)
+libc.shmat.restype = ctypes.c_size_t
+start = ctypes.c_size_t(libc.shmat(libc.shmget(0, 8192, 0o600), None, 0))
+print(open("/proc/self/maps").read().count("/SYSV"))
+{removal}
+print(open("/proc/self/maps").read().count("/SYSV"))"""
+    assert cluster.run(0, [sys.executable, "-c", script]).stdout.split() == ["2", "0"]
