@@ -23,6 +23,8 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 
 - [Suspecting in 250 ms without loading the leader](decisions/failure-detection.md)
 - [Founding and recovering the council](decisions/council-recovery.md)
+- [Founding by a command, and retiring the listed machines](decisions/founding-and-retiring.md)
+- [When a stopped agent may end](decisions/stops-and-shutdown.md)
 - [Stewards: taking the renewals off the leader](decisions/stewards.md)
 - [Whom to expel when two nodes cannot talk](decisions/quarrels.md)
 - [Swapping a dead voter](decisions/swapping-voters.md)
@@ -302,6 +304,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md), and an accoun
 | [late-semop](bugs/late-semop.md) | A semop or msgsnd took effect after its thread's death was seen |
 | [late-shmat](bugs/late-shmat.md) | A stopped thread's shmat raised shm_nattch after the stop was seen |
 | [late-space-removal](bugs/late-space-removal.md) | A read-only `space list` destroyed messages sent since a recovery |
+| [late-stops-lose-shards](bugs/late-stops-lose-shards.md) | Stops that came after the council had ended lost shards |
 | [late-undo-op-serves-later-sleeper](bugs/late-undo-op-serves-later-sleeper.md) | A dead process's call got past the summons |
 | [late-zero](bugs/late-zero.md) | A wait for zero saw a zero that was gone before it began |
 | [leak-sanitizer-fails-at-times](bugs/leak-sanitizer-fails-at-times.md) | A program with Clang's AddressSanitizer failed now and then as it ended |

@@ -2,12 +2,11 @@
 
 **Found by** the model tester `t4-ops`. `council` listed three names. Two of the machines were drained and replaced, with the same names and other addresses. One crash of the third then froze every program.
 
-**Cause.** An agent keeps the address that a name had when it started, and every quorum needs a voter at such an address. The new machines are ordinary nodes to all older agents.
+**Cause.** An agent kept the address that a name had when it started, and every quorum needs a voter at such an address. The new machines are ordinary nodes to all older agents.
 
-**Still open, and not tried.** Looking the names up again would let a name service change who makes a quorum, at a different moment on each node. One wrong answer could then freeze a sound cluster, and the rule that
-[keeps two councils apart](../decisions/council-recovery.md) was reasoned only for one list. A safe change would go through the council's log, whose format is released. That was too much to land unproved.
+**Fix.** Agents look the names up again: every 2 s on a voter or a node without a leader, and every 30 s elsewhere, which is 100 lookups a second at 1,000 nodes with three names. A name that has no address keeps its last one.
 
-Three smaller changes were dropped on paper.
+**Why it was first left.** The listed addresses were all that [kept two councils apart](../decisions/council-recovery.md), and a name service could change them. Three smaller changes were dropped on paper.
 
 | Change | Why not |
 |---|---|
@@ -15,7 +14,9 @@ Three smaller changes were dropped on paper.
 | Keep both addresses | The same hole, and a recovery would wait for a machine that is gone. |
 | Believe an applicant that says it is listed | The same hole, opened by one machine's settings. |
 
-**What was done.** `keyspan doctor` on any member asks every agent for the addresses that it uses, and names those that differ from what the names mean now.
-Nothing is lost. Restarting those agents, one at a time, gives them the new addresses: in the tester's case the crash then froze nothing, and all 200 objects were intact. The stop of the one listed machine that the old agents still knew waited 30 s.
+That hole needed empty machines to found a council by themselves, which they [no longer do](../decisions/founding-and-retiring.md). A wrong answer now changes only which voters a quorum must include beside its majority.
+At worst it includes none, as after their retirement.
 
-**Tests**, in tests/cli/test_listed_machines.py. `test_listed_names_that_have_new_addresses_keep_the_council_going` is expected to fail. `test_doctor_names_the_agents_that_keep_an_old_address_of_a_listed_name` passes.
+`keyspan doctor` still names the agents whose addresses differ from its own machine's, since name services can disagree.
+
+**Tests**, in tests/cli/test_listed_machines.py: `test_listed_names_that_have_new_addresses_keep_the_council_going`, which ends with the crash, and `test_doctor_names_the_agents_that_have_another_address_for_a_listed_name`.

@@ -1,5 +1,7 @@
 # Founding and recovering the council
 
+Founding now takes a command, and the listed machines can retire: see [founding-and-retiring.md](founding-and-retiring.md).
+
 ## The problem
 A voter cannot tell that its disk is old, so a voter id lasts one life of an agent. When a majority has restarted,
 ordinary Raft can never elect a leader again. The first start has the same shape: no voter exists yet.

@@ -9,7 +9,9 @@ second list of files. lintian still objects that it has no Debian changelog, cop
 
 ## What `systemctl stop` does
 
-SIGTERM alone saves the node's pages but drops its shard copies, so stopping two machines at once would lose whatever
+SIGTERM now drains too, and a stop keeps a last copy: see [stops-and-shutdown.md](stops-and-shutdown.md).
+
+SIGTERM alone saved the node's pages but dropped its shard copies, so stopping two machines at once would lose whatever
 only they held. A full drain waits for programs, which may run for days, and a shutdown cannot. So the unit waits only
 for the shards to move (`drain --shards-only`), and then sends SIGTERM.
 

@@ -137,7 +137,8 @@ void newcomer_that_saw_an_object_sees_its_loss(Simulation& sim) {
 }
 
 // Substitutes take the council's seats while its machines are reinstalled one by one, behind a cut.
-void lose_council_behind_a_cut(Stage& s, const std::function<void(int voter)>& replace_disk) {
+void lose_council_behind_a_cut(
+    Stage& s, const std::function<void(int voter)>& replace_disk, const Action& then = [] {}) {
   Process& survivor = s.stranger();
   const Group council{0, 1, 2};
   s.cluster.audit().allow_new_cluster();
@@ -151,14 +152,28 @@ void lose_council_behind_a_cut(Stage& s, const std::function<void(int voter)>& r
     replace_disk(voter);
     s.cluster.start(voter);
   }
+  then();
   s.await([&] { return s.cluster.programs(0) != nullptr; });
   s.expect(!survivor.can_act());
   s.expect(!s.sim.run_until([&] { return survivor.can_act(); }, 10s));
 }
 
+bool council_serves(const Stage& s) { return s.cluster.programs(0) != nullptr; }
+
+void found(Stage& s, int machine) {
+  s.await([&] { return s.cluster.agent(machine)->node().council().status().awaits_founding; });
+  s.cluster.tell_council({machine}, &council::Participant::found);
+}
+
+// Even if an operator wrongly founds a second cluster, the two never run together.
 void wiped_council_stops_the_old_cluster(Simulation& sim) {
   Stage s(sim);
-  lose_council_behind_a_cut(s, [&](int voter) { s.cluster.hardware(voter).disk.wipe(); });
+  lose_council_behind_a_cut(
+      s, [&](int voter) { s.cluster.hardware(voter).disk.wipe(); },
+      [&] {
+        s.expect(!sim.run_until([&] { return council_serves(s); }, 20s));
+        found(s, 0);
+      });
 }
 
 // The copies are from a time when the three were the whole cluster, so they name nobody to wait for.
@@ -189,6 +204,114 @@ void restored_council_does_not_revive_a_minority(Simulation& sim) {
   s.expect(!sim.run_until([&] { return stale.can_act() || s.cluster.programs(0) != nullptr; }, 20s));
 }
 
+void wiped_council_waits_behind_a_cut(Simulation& sim) {
+  Stage s(sim);
+  Process& survivor = s.stranger();
+  const int32_t set = s.make_set(survivor, 3);
+  for (int voter : {0, 1, 2}) {
+    s.await_health();
+    sim.run_for(5s);
+    s.faults.crash(voter);
+  }
+  const Action heal = s.faults.isolate({0, 1, 2});
+  for (int voter : {0, 1, 2}) {
+    s.cluster.hardware(voter).disk.wipe();
+    s.cluster.start(voter);
+  }
+  s.expect(!sim.run_until([&] { return council_serves(s); }, 20s));
+  heal();
+  s.await([&] { return survivor.can_act(); });
+  s.expect(s.call(survivor, get_value(set, 0)).value == 3);
+}
+
+void wiped_cluster_waits_to_be_founded(Simulation& sim) {
+  Stage s(sim, {}, 5);
+  for (int machine : s.cluster.everyone())
+    sim.after(sim.random().between(1ms, 2s), s.faults.crash(machine, DiskFate::Empty));
+  s.expect(!sim.run_until([&] { return council_serves(s); }, 20s));
+  found(s, sim.random().pick(s.cluster.everyone()));
+  s.await_health();
+}
+
+// Their drains begin in any order, and may overlap.
+void retire(Stage& s, const Group& machines) {
+  const Duration spread = s.sim.random().spread(1ms, 30s);
+  for (int machine : machines)
+    s.sim.after(s.sim.random().between(0ns, spread), [&s, machine] { s.faults.drain(machine); });
+  s.sim.run_for(spread);
+  s.await([&] {
+    return std::ranges::none_of(machines, [&](int machine) { return s.cluster.agent(machine) != nullptr; });
+  });
+}
+
+// With two nodes left, one of the retired keeps its seat.
+void cluster_outlives_its_listed_machines(Simulation& sim) {
+  const int machines = sim.random().one_of({5, 6, 9});
+  Stage s(sim, {}, machines);
+  Process& caller = s.spawn(machines - 1);
+  const int32_t set = s.make_set(caller, 3);
+  retire(s, sim.random().one_of({Group{0, 1, 2}, s.cluster.except({machines - 2, machines - 1})}));
+  s.expect(!sim.run_until([&] { return !caller.can_act(); }, 10s));
+  s.start_spares();
+  s.expect(s.call(caller, get_value(set, 0)).value == 3);
+}
+
+// Those that have begun a recovery end, and their units start them again.
+void await_return_of_the_listed(Stage& s) {
+  for (int voter : {0, 1, 2}) s.cluster.allow_removal(s.cluster.agent(voter)->id());
+  s.sim.run_for(3s);
+  s.start_spares();
+}
+
+// Each has the folder that it left, an empty one, or a copy from when the three were the voters.
+void retired_council_returns_behind_a_cut(Simulation& sim) {
+  Stage s(sim);
+  Process& caller = s.stranger();
+  const int32_t set = s.make_set(caller, 3);
+  std::array<Disk::Records, 3> copies;
+  for (int voter : {0, 1, 2}) copies[voter] = s.cluster.hardware(voter).disk.records();
+  retire(s, {0, 1, 2});
+  const Action heal = s.faults.isolate({0, 1, 2});
+  for (int voter : {0, 1, 2}) {
+    const DiskFate fate =
+        sim.random().one_of({DiskFate::Kept, DiskFate::Empty, DiskFate::Old, DiskFate::Old});
+    if (fate == DiskFate::Empty) s.cluster.hardware(voter).disk.wipe();
+    if (fate == DiskFate::Old) s.cluster.hardware(voter).disk.restore(copies[voter]);
+    s.cluster.start(voter);
+  }
+  s.expect(!sim.run_until([&] { return council_serves(s) || !caller.can_act(); }, 20s));
+  heal();
+  await_return_of_the_listed(s);
+  s.expect(s.call(caller, get_value(set, 0)).value == 3 && s.call(s.spawn(0), get_value(set, 0)).value == 3);
+}
+
+// The restored three and the members on their side are most of the cluster, but the voters are on the other.
+void restored_council_does_not_split_its_successors(Simulation& sim) {
+  Stage s(sim);
+  std::array<Disk::Records, 3> copies;
+  for (int voter : {0, 1, 2}) copies[voter] = s.cluster.hardware(voter).disk.records();
+  retire(s, {0, 1, 2});
+  sim.run_for(3s);
+  Group voters;
+  for (const council::Voter& voter : s.cluster.agent(s.cluster.leader())->node().council().status().voters)
+    voters.push_back(machine_at(voter.address));
+  const Action heal = s.faults.isolate(s.cluster.except(voters));
+  for (int voter : {0, 1, 2}) {
+    s.cluster.hardware(voter).disk.restore(copies[voter]);
+    s.cluster.start(voter);
+  }
+  s.expect(!sim.run_until([&] { return council_serves(s); }, 20s));
+  heal();
+  await_return_of_the_listed(s);
+}
+
+void reboot_after_the_listed_machines_retired(Simulation& sim) {
+  Stage s(sim, {}, sim.random().one_of({5, 7}));
+  retire(s, {0, 1, 2});
+  for (int machine : s.cluster.living()) s.faults.crash(machine);
+  s.start_spares();
+}
+
 }  // namespace
 
 std::vector<Scenario> council_scenarios() {
@@ -206,6 +329,12 @@ std::vector<Scenario> council_scenarios() {
       {"wiped-council-stops-the-old-cluster", wiped_council_stops_the_old_cluster},
       {"restored-council-stops-the-old-cluster", restored_council_stops_the_old_cluster},
       {"restored-council-does-not-revive-a-minority", restored_council_does_not_revive_a_minority},
+      {"wiped-council-waits-behind-a-cut", wiped_council_waits_behind_a_cut},
+      {"wiped-cluster-waits-to-be-founded", wiped_cluster_waits_to_be_founded},
+      {"cluster-outlives-its-listed-machines", cluster_outlives_its_listed_machines},
+      {"retired-council-returns-behind-a-cut", retired_council_returns_behind_a_cut},
+      {"restored-council-does-not-split-its-successors", restored_council_does_not_split_its_successors},
+      {"reboot-after-the-listed-machines-retired", reboot_after_the_listed_machines_retired},
   };
 }
 

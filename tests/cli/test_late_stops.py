@@ -1,14 +1,12 @@
-"""Machines that stop after the council has."""
+"""No order of stops loses a shard, and `shutdown` stops everything."""
 
 import signal
 
-import pytest
 from support import *
-from test_leaving import agent_pid
-from test_membership import KEYS, SEND, stop_as_the_unit_does
+from test_leaving import agent_pid, await_rest
+from test_membership import KEYS, RECEIVE, SEND, stop_as_the_unit_does
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: late-stops-lose-shards")
 def test_they_lose_nothing_while_others_stay():
     with LocalCluster(7) as cluster:
         cluster.run(6, [*PERL, SEND])
@@ -26,3 +24,56 @@ def test_they_lose_nothing_while_others_stay():
         eventually(lambda: cluster.run(0, ["true"], check=False).returncode == 0)
         find = f"defined msgget($_, 0) or die qq($_: $!) for 1..{KEYS}"
         assert cluster.run(0, [*PERL, find], check=False, timeout=PATIENCE).stderr == ""
+
+
+def test_agents_that_are_only_signalled_hand_everything_over():
+    with LocalCluster(6) as cluster:
+        cluster.run(5, [*PERL, SEND])
+        agents = [agent_pid(cluster, node) for node in range(4)]
+        for agent in agents:
+            os.kill(agent, signal.SIGTERM)
+        eventually(lambda: all(map(is_dead, agents)), 3 * PATIENCE)
+        cluster.run(5, [*PERL, RECEIVE], timeout=PATIENCE)
+
+
+def test_without_a_council_the_last_holders_of_a_shard_stay_until_it_is_back():
+    with LocalCluster(7) as cluster:
+        cluster.run(6, [*PERL, SEND])
+        chains = [[int(name[-1]) for name in each["chain"]] for each in cluster.ask_agent(6, "objects")["objects"]]
+        holders = next(chain for chain in chains if min(chain) > 2)
+        agents = [agent_pid(cluster, node) for node in holders]
+        for voter in range(3):
+            cluster.drill("pause", voter)
+        for agent in agents:
+            os.kill(agent, signal.SIGTERM)
+        eventually(lambda: any(map(is_dead, agents)) or all("keyspan shutdown" in log(cluster, node) for node in holders), 3 * PATIENCE)
+        assert not any(map(is_dead, agents))
+        for voter in range(3):
+            cluster.drill("resume", voter)
+        eventually(lambda: all(map(is_dead, agents)), 2 * PATIENCE)
+        eventually(lambda: cluster.run(0, ["true"], check=False).returncode == 0)
+        cluster.run(0, [*PERL, RECEIVE], timeout=PATIENCE)
+
+
+def test_a_shutdown_ends_every_agent_and_program_and_the_next_start_is_a_reboot():
+    with LocalCluster(5) as cluster:
+        cluster.run(0, [*PERL, SEND])
+        agents = [agent_pid(cluster, node) for node in range(5)]
+        job = cluster.start(1, ["sh", "-c", "echo; exec sleep 1000"], **PIPES)
+        read_line(job.stdout)
+        assert cluster.keyspan("shutdown", "--node", 4).stdout == "5 nodes have shut down\n"
+        assert "the cluster was shut down" in job.communicate(timeout=PATIENCE)[1]
+        eventually(lambda: all(map(is_dead, agents)))
+        for node in range(5):
+            cluster.drill("restart", node)
+        await_rest(cluster, 5)
+        cluster.run(0, [*PERL, f"!defined msgget($_, 0) && $!{{ENOENT}} or die for 1..{KEYS}"])
+
+
+def test_a_shutdown_names_the_nodes_that_it_cannot_reach():
+    with LocalCluster(4) as cluster:
+        agents = [agent_pid(cluster, node) for node in range(4)]
+        cluster.drill("cut", 3)
+        done = cluster.keyspan("shutdown", "--node", 0, check=False)
+        assert done.returncode == 1 and "no answer came from node3;" in done.stderr
+        eventually(lambda: [is_dead(agent) for agent in agents] == [True, True, True, False])

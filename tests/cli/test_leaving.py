@@ -63,10 +63,23 @@ def throttle(cluster, rates):
 
 
 def large_queue_on_nodes_3_and_4(cluster, megabytes):
+    await_rest(cluster, 5)
     cluster.run(0, [*PERL, "msgget($_, IPC_CREAT | 0600) for 1..300"])
     queue = next(each["id"] for each in cluster.ask_agent(0, "objects")["objects"] if set(each["chain"]) == {"node3", "node4"})
     cluster.run(3, [*PERL, f"msgsnd({queue}, pack('l!', 1) . 'x' x 1e6, 0) or die for 1..{megabytes}"])
     return queue
+
+
+@contextlib.contextmanager
+def two_large_queues(folder):
+    """Four nodes, none of which has room for both."""
+    with configured(folder, 4, "memory_mb = 256\nlimits.msgmax = 1048576\nlimits.msgmnb = 100000000") as cluster:
+        await_rest(cluster, 4)
+        cluster.run(0, [*PERL, "msgget($_, IPC_CREAT | 0600) for 1..300"])
+        for holders in ({"node0", "node1"}, {"node2", "node3"}):
+            queue = next(each["id"] for each in cluster.ask_agent(0, "objects")["objects"] if set(each["chain"]) == holders)
+            cluster.run(int(min(holders)[-1]), [*PERL, f"msgsnd({queue}, pack('l!', 1) . 'x' x 1e6, 0) or die for 1..76"])
+        yield cluster
 
 
 def strand_pages_on_node_3(cluster):
@@ -182,13 +195,8 @@ def test_a_stop_waits_while_bytes_move_and_fails_when_none_do(folder):
             assert "unsaved pages, which are lost (16 of them written)" in (folder / "home/log").read_text()
 
     def behind_a_stuck_drain():
-        with configured(folder / "queue", 4, "memory_mb = 256\nlimits.msgmax = 1048576\nlimits.msgmnb = 100000000") as cluster:
-            await_rest(cluster, 4)
-            cluster.run(0, [*PERL, "msgget($_, IPC_CREAT | 0600) for 1..300"])
-            for holders in ({"node0", "node1"}, {"node2", "node3"}):  # no node has room for both
-                queue = next(each["id"] for each in cluster.ask_agent(0, "objects")["objects"] if set(each["chain"]) == holders)
-                cluster.run(int(min(holders)[-1]), [*PERL, f"msgsnd({queue}, pack('l!', 1) . 'x' x 1e6, 0) or die for 1..76"])
-            stuck = start_drain(cluster, "--node", 3)
+        with two_large_queues(folder / "queue") as cluster:
+            stuck = start_drain(cluster, "--node", 3, "--shards-only")
             eventually(lambda: members(cluster)[3]["state"] == "draining")
             stops = [start_drain(cluster, "--node", node, "--shards-only") for node in (0, 1)]
             assert "shards are not moving" in stuck.communicate(timeout=2 * PATIENCE)[1]
@@ -364,6 +372,31 @@ def test_a_drain_that_cannot_end_fails_with_the_reason():
         eventually(lambda: members(cluster)[4]["state"] == "expelled")
         dead = cluster.keyspan("drain", "--node", 0, "node4", check=False, timeout=PATIENCE)
         assert dead.returncode == 1 and "keyspan recover forget node4" in dead.stderr
+
+
+def test_a_drain_begins_only_if_the_data_fits(folder):
+    with two_large_queues(folder) as cluster:
+        refused = cluster.keyspan("drain", "--node", 0, "node3", check=False, timeout=2 * PATIENCE)
+        assert refused.returncode == 1 and re.search(r"no room for \d\d MB", refused.stderr)
+        assert "draining" not in {each["state"] for each in members(cluster)}
+        cluster.run(3, ["ipcrm", "--all=msg"])
+        assert cluster.keyspan("drain", "--node", 0, "node3", timeout=2 * PATIENCE).stdout == "node3 has drained\n"
+
+
+def test_a_drain_can_be_called_off_and_begun_again():
+    with LocalCluster(4) as cluster:
+        job = cluster.start(2, ["sh", "-c", "echo; exec cat"], **PIPES)
+        read_line(job.stdout)
+        drain = start_drain(cluster, "--node", 1, "node2")
+        eventually(lambda: members(cluster)[2]["copies"] == 0)
+        assert "draining" in cluster.run(2, ["true"], check=False).stderr
+        assert cluster.keyspan("drain", "--node", 3, "--cancel", "node2").stdout == "node2 is not draining\n"
+        assert "called off" in drain.communicate(timeout=PATIENCE)[1] and drain.returncode == 1
+        await_rest(cluster, 4)
+        job.communicate(timeout=PATIENCE)
+        assert job.returncode == 0
+        cluster.run(2, ["ipcmk", "-Q"])
+        assert cluster.keyspan("drain", "--node", 3, "node2", timeout=2 * PATIENCE).stdout == "node2 has drained\n"
 
 
 def test_of_two_drains_at_once_that_leave_too_few_one_is_refused():

@@ -16,10 +16,10 @@ class Agents:
     def __init__(self, network, folder):
         self.network, self._folder, self.running = network, folder, {}
 
-    def start(self, byte, council, boot=()):
+    def start(self, byte, council, boot=(), first_start=True):
         home = self._folder / str(byte)
         options = ["--council", council, "--listen", f"127.1.0.{byte}", "--name", f"host{byte}", "--key", self.network.directory / "cluster.key"]
-        options += ["--data", home / "data", "--run-dir", home / "run", "--first-start"]
+        options += ["--data", home / "data", "--run-dir", home / "run", *["--first-start"] * first_start]
         self.running[byte] = subprocess.Popen([*in_network(self.network), *boot, BIN / "keyspand", *options])
 
     def keyspan(self, byte, command, *arguments, **options):
@@ -45,6 +45,37 @@ def agents(folder):
             agent.wait()
 
 
+def test_a_new_cluster_says_that_it_waits_for_init_and_needs_it_only_once(agents, folder, capfd):
+    listed, everyone = ["127.1.0.150", "127.1.0.151", "127.1.0.152"], range(150, 154)
+
+    def start_all():
+        for byte in everyone:
+            agents.start(byte, ",".join(listed), first_start=False)
+
+    start_all()
+    eventually(lambda: all(agents.status(byte).get("awaits_founding") for byte in everyone))
+    for byte in (150, 153):
+        config = settings(agents.network, folder, council=listed, listen=f"127.1.0.{byte}", run_dir=str(folder / f"{byte}/run"))
+        assert re.match("problem: .*`keyspan init`", doctor(agents.network, config)["agent"])
+        assert re.search("not serving: .*`keyspan init`", agents.keyspan(byte, "status").stdout)
+    assert capfd.readouterr().err.count("`keyspan init`") == len(everyone)
+    agents.keyspan(153, "init")
+    agents.await_service(*everyone)
+    queue = agents.keyspan(150, "run", "--", "ipcmk", "-Q").stdout.split()[-1]
+    assert "exists already" in agents.keyspan(150, "init").stdout
+    agents.keyspan(153, "run", "--", "ipcrm", "-q", queue)
+
+    agents.keyspan(150, "shutdown")
+    assert [agent.wait(PATIENCE) for agent in agents.running.values()] == [0] * len(everyone)
+    start_all()
+    agents.await_service(*everyone)
+
+
+def test_a_trial_on_one_machine_needs_no_init(agents):
+    agents.start(150, "127.1.0.150", first_start=False)
+    agents.await_service(150)
+
+
 def test_two_trials_in_one_council_say_what_they_wait_for(agents, folder):
     for byte in (150, 151):
         agents.start(byte, f"127.1.0.{byte}")
@@ -58,7 +89,7 @@ def test_two_trials_in_one_council_say_what_they_wait_for(agents, folder):
     agents.await_service(150, 151, 152)
 
 
-def test_doctor_names_the_agents_that_keep_an_old_address_of_a_listed_name(agents, folder):
+def test_doctor_names_the_agents_that_have_another_address_for_a_listed_name(agents, folder):
     boot = with_hosts(folder, "127.1.0.150 first\n127.1.0.151 second\n127.1.0.152 third\n")
     config = settings(agents.network, folder, council=["first", "second", "third"], listen="127.1.0.151", run_dir=str(folder / "151/run"))
 
@@ -71,13 +102,14 @@ def test_doctor_names_the_agents_that_keep_an_old_address_of_a_listed_name(agent
     assert finding() == "ok: "
     (folder / "hosts").write_text("127.1.0.151 second\n127.1.0.152 third\n")
     assert finding() == "ok: ", "a name without an address has no new one"
-    (folder / "hosts").write_text("127.1.0.160 first\n127.1.0.151 second\n127.1.0.152 third\n")
-    agents.start(160, "first,second,third", boot)
-    agents.await_service(160)
-    eventually(lambda: re.match("problem: .*127.1.0.160.* the agents of host150, host151, host152 started with other", finding()))
+    moved = "127.1.0.160 first\n127.1.0.151 second\n127.1.0.152 third\n"
+    (folder / "doctor").mkdir()
+    boot = with_hosts(folder / "doctor", moved)
+    eventually(lambda: re.match("problem: .*127.1.0.160.* the agents of host150, host151, host152 use other", finding()))
+    (folder / "hosts").write_text(moved)
+    eventually(lambda: finding() == "ok: ")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: replaced-council-host-unknown")
 def test_listed_names_that_have_new_addresses_keep_the_council_going(agents, folder):
     boot = with_hosts(folder, "127.1.0.150 first\n127.1.0.151 second\n127.1.0.152 third\n")
     for byte in range(150, 155):
@@ -94,10 +126,11 @@ def test_listed_names_that_have_new_addresses_keep_the_council_going(agents, fol
     for byte in (160, 161):
         agents.start(byte, "first,second,third", boot)
     agents.await_service(160, 161)
-    assert comes_true(lambda: all(nodes().get(name, {}).get("voter") for name in ("host160", "host161")), 5)
+    eventually(lambda: {name for name, each in nodes().items() if each["voter"]} == {"host152", "host160", "host161"})
+    agents.running[152].kill()
+    eventually(lambda: nodes()["host152"]["state"] == "expelled")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: last-listed-stop-freezes")
 def test_two_listed_machines_return_after_the_third_was_forgotten():
     with LocalCluster(6) as cluster:
 
@@ -117,5 +150,4 @@ def test_two_listed_machines_return_after_the_third_was_forgotten():
             eventually(lambda: is_dead(agent))
         for node in (1, 2):
             cluster.drill("restart", node)
-        eventually(lambda: status()["serving"] or "waits for 127.1.0.100:7460;" in status()["waiting_for"])
-        assert comes_true(lambda: status()["serving"], 2)
+        eventually(lambda: status()["serving"])

@@ -117,7 +117,7 @@ def test_most_nodes_can_stop_at_once_and_then_all_of_them():
             cluster.drill("restart", node)
             cluster.run(node, ["true"])
 
-        # With every listed machine stopped the cluster waits for them all, and loses nothing.
+        # With every listed machine stopped the cluster loses nothing.
         cluster.run(0, [*PERL, SEND])
         stop_as_the_unit_does(cluster, range(4))
         for node in range(4):
@@ -131,15 +131,13 @@ def test_most_nodes_can_stop_at_once_and_then_all_of_them():
         cluster.run(0, [*PERL, RECEIVE])
 
 
-def test_the_last_listed_machine_stays_for_the_stops_that_follow_its_own():
+def test_the_council_goes_on_for_the_stops_that_follow_the_last_listed_machines():
     with LocalCluster(7) as cluster, ThreadPoolExecutor() as pool:
         cluster.run(6, [*PERL, SEND])
         for node in (0, 1):
             stop_as_the_unit_does(cluster, [node])
         last = pool.submit(stop_as_the_unit_does, cluster, [2])
         eventually(lambda: not any(each["copies"] for each in cluster.ask_agent(6, "status")["nodes"] if each["name"] == "node2"))
-        assert not comes_true(last.done, 1)
         stop_as_the_unit_does(cluster, [3, 4])
         cluster.run(6, [*PERL, RECEIVE], timeout=PATIENCE)
-        cluster.drill("restart", 0)
         last.result()

@@ -35,7 +35,8 @@ def test_a_drain_from_another_node_waits_without_limit_only_for_programs():
         with LocalCluster(5) as cluster:
             for node in (1, 2):
                 cluster.keyspan("drain", "--node", node, timeout=2 * PATIENCE)
-            assert "council cannot do without it" in errors_of(start_drain(cluster, "--node", 3, "node0"))
+            assert cluster.keyspan("drain", "--node", 3, "node0", timeout=2 * PATIENCE).stdout == "node0 has drained\n"
+            cluster.run(3, ["ipcmk", "-Q"], timeout=PATIENCE)
 
     def program():
         with LocalCluster(4) as cluster:

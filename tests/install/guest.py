@@ -96,7 +96,8 @@ class Guest:
             for i in {" ".join(map(str, PEERS))}; do
               systemd-run --unit peer$i --service-type notify -p KillMode=process keyspand --config /etc/keyspan/keyspan.toml \\
                 --name peer$i --listen 127.0.0.$i --run-dir /run/peer$i --data /var/lib/peer$i
-            done""")
+            done
+            keyspan init""")
         self.await_rest()
 
     def check_imaging(self, prefix, start_workers=None):

@@ -1,6 +1,6 @@
 // The files of earlier releases open whole. 0.3.0's cluster of four lost a voter, was rebooted, and was
-// forced on without two voters. 0.4.0's was rebooted and lost a voter. The figures below are from their
-// configurations and their last `keyspan status`.
+// forced on without two voters. 0.4.0's was rebooted and lost a voter, and 0.5.0's drained one. The figures
+// below are from their configurations and their last `keyspan status`.
 
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
@@ -132,6 +132,24 @@ TEST_F(LogOf040, GivesItsSettingsAndTheMapThatItsWriterShowed) {
                           "node1 334c41539e881c49 127.1.0.101:7460  #0 pids 0+0 heads 0 of 0",
                           "node2 b5b1a462aba1c6bd 127.1.0.102:7460  #3 pids 9000+4000 heads 1024 of 2049",
                           "node3 271e3129b363b01f 127.1.0.103:7460  #1 pids 1000+4000 heads 1024 of 2048"));
+}
+
+struct LogOf050 : StoredLog {
+  LogOf050() : StoredLog("0.5.0") {}
+};
+
+// It was the first to store pages.strict_saves.
+TEST_F(LogOf050, GivesItsSettingsAndTheMapThatItsWriterShowed) {
+  agent::Config config;
+  config.settings.copies = 2;
+  agent::read_config_file(stored_files / "0.5.0/keyspan.toml", config);
+  EXPECT_FALSE(config.settings.pages.strict_saves);
+  EXPECT_TRUE(state_.map.settings == config.settings);
+  EXPECT_EQ(state_.map.version, 12U);
+  EXPECT_THAT(members(),
+              ElementsAre("node1 67363125dba5558a 127.1.0.101:7460  #2 pids 5000+4000 heads 1023 of 2046",
+                          "node2 cba224b38ad17fd 127.1.0.102:7460  #1 pids 1000+4000 heads 1024 of 2049",
+                          "node3 d6cc617d9c26405d 127.1.0.103:7460  #4 pids 13000+4000 heads 1025 of 2049"));
 }
 
 TEST(StoredKey, GivesItsSecret) {

@@ -18,6 +18,7 @@ struct Context {
   AwakeClock clock;
   Post post;
   std::mt19937_64 random;
+  bool configured_have_retired = false;  // by the committed state; see have_retired()
 
   Time now() const { return clock.now(); }
   bool is_configured(const Address& address) const {

@@ -61,10 +61,7 @@ void Leader::reply(Answer::Kind kind, const Address& to, NodeId node, std::strin
 }
 
 const char* Leader::reason_for_removal(const Hello& hello) const {
-  if (hello.cluster == 0) {
-    const bool departed = std::ranges::count(ledger_.state().departed, hello.node) > 0;
-    return departed ? kOffTheMap : nullptr;
-  }
+  if (hello.cluster == 0) return ledger_.state().has_departed(hello.node) ? kOffTheMap : nullptr;
   if (hello.cluster != map().cluster) return "the cluster has started anew without it";
   if (hello.version > ledger_.state().resumed_from && hello.version < ledger_.state().resumed_at) {
     return "the council was recovered from a log older than this node's map";
@@ -151,6 +148,9 @@ void Leader::receive(const Requests& requests) {
         break;
       case Request::Kind::Stop:
         membership_.stop(request.node);
+        break;
+      case Request::Kind::CancelDrain:
+        membership_.cancel_drain(request.node);
         break;
       case Request::Kind::Forget:
         membership_.forget(request.node);

@@ -149,7 +149,17 @@ struct ShardEpoch {
 
 // One wish of a node or its operator. The map shows when it is settled.
 struct Request {
-  enum class Kind : uint8_t { Activate, AcceptLoss, Drain, Forget, Unreachable, NoRoom, Head, Stop };
+  enum class Kind : uint8_t {
+    Activate,
+    AcceptLoss,
+    Drain,
+    Forget,
+    Unreachable,
+    NoRoom,
+    Head,
+    Stop,
+    CancelDrain
+  };
 
   Kind kind = Kind::Activate;
   ShardEpoch shard;
@@ -192,6 +202,16 @@ struct Force {
   KS_FIELDS(word)
 };
 
+// An operator's word, passed to the configured addresses, that the cluster is new.
+struct Found {
+  KS_NO_FIELDS
+};
+
+// The reply to a Hello from a node that waits for that word.
+struct Unfounded {
+  KS_NO_FIELDS
+};
+
 // From the leader to a party to a link dispute, over and over: count the members that you connect to.
 struct Sounding {
   uint64_t id = 0;
@@ -231,6 +251,6 @@ struct Relayed {
 
 using Message = std::variant<VoteRequest, VoteReply, Append, AppendReply, Hello, Answer, Redirect, Beat,
                              Requests, MapNews, SurvivingMap, Force, Relayed, RelayedRenewal, Renewals,
-                             Grants, RelayedAnswer, Sounding, Knock, Reach>;
+                             Grants, RelayedAnswer, Sounding, Knock, Reach, Found, Unfounded>;
 
 }  // namespace keyspan::council

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/overloaded.h"
+#include "base/probe.h"
 #include "council/leader.h"
 #include "council/leases/lease_client.h"
 #include "council/leases/lease_relay.h"
@@ -17,6 +18,9 @@ namespace {
 constexpr int kForceRepeats = 5;
 
 constexpr Duration kRelayGap = 20ms;
+
+// Outlasts the gap between an applicant's Hellos.
+constexpr Duration kUnfoundedMemory = 3s;
 
 // Bounds one call's work. What is left makes the next deadline immediate.
 constexpr int kMaxLocalMessages = 64;
@@ -69,7 +73,9 @@ class Participant::Impl {
       status.voters = raft_.log().voters();
     }
     if (status.leader) return status;
-    status.waiting_for = raft_.obstacle();
+    const bool is_told = context_.now() < unfounded_until_ && !context_.is_configured(context_.self.address);
+    status.awaits_founding = is_told || raft_.awaits_founding();
+    status.waiting_for = is_told ? kUnfounded : raft_.obstacle();
     if (status.waiting_for.empty()) {
       std::vector<std::string> addresses;
       for (const Address& address : lease_client_.council_addresses())
@@ -79,15 +85,8 @@ class Participant::Impl {
     return status;
   }
 
-  bool is_last_listed_voter() const {
-    const Voters voters = status().voters;
-    const auto is_successor = [&](const Voter& voter) {
-      const Member* member = lease_client_.map().find(voter.node);
-      return voter.node != context_.self.node && context_.is_configured(voter.address) && member != nullptr &&
-             member->stays();
-    };
-    return context_.configured.size() > 1 && context_.is_configured(context_.self.address) &&
-           has_voter(voters, context_.self.node) && std::ranges::none_of(voters, is_successor);
+  void found() {
+    for (const Address& address : context_.configured) context_.post.send(address, Found{});
   }
 
   void force_recovery(bool even_in_a_minority) {
@@ -97,10 +96,9 @@ class Participant::Impl {
     forces_left_ = kForceRepeats;
   }
 
-  void add_listed_address(const Address& address) {
-    const auto place = std::ranges::find_if(context_.configured, &Address::is_nowhere);
-    KS_CHECK(place != context_.configured.end());
-    *place = address;
+  void move_listed_address(const Address& from, const Address& to) {
+    KS_CHECK(context_.is_configured(from) && !context_.is_configured(to));
+    std::ranges::replace(context_.configured, from, to);
   }
 
   LeaseClient& lease_client() { return lease_client_; }
@@ -117,7 +115,7 @@ class Participant::Impl {
                    [&](const AppendReply& reply) { raft_.receive(from, reply); },
                    [&](const Hello& hello) { on_hello(from, hello); },
                    [&](const Answer& answer) {
-                     note_leader(answer);
+                     note_leader(from, answer);
                      lease_client_.receive(from, answer);
                    },
                    [&](const RelayedRenewal& relayed) { lease_relay_.receive(relayed); },
@@ -126,7 +124,7 @@ class Participant::Impl {
                    },
                    [&](const Grants& grants) { lease_relay_.receive(from, grants); },
                    [&](const RelayedAnswer& receipt) {
-                     note_leader(receipt.answer);
+                     note_leader(receipt.leader, receipt.answer);
                      lease_client_.receive(receipt);
                    },
                    [&](const Redirect& redirect) { lease_client_.receive(redirect); },
@@ -137,6 +135,8 @@ class Participant::Impl {
                      if (leader_) leader_->receive(std::move(survivor));
                    },
                    [&](const Force& force) { leader_ ? leader_->force() : force_election(force.word); },
+                   [&](const Found&) { raft_.allow_founding(); },
+                   [&](const Unfounded&) { unfounded_until_ = context_.now() + kUnfoundedMemory; },
                    [&](const Sounding& sounding) {
                      reachability_probe_.receive(from, sounding, lease_client_.map());
                    },
@@ -168,13 +168,22 @@ class Participant::Impl {
     return std::nullopt;
   }
 
-  void note_leader(const Answer& answer) {
-    if (!has_voter(answer.voters, context_.self.node)) raft_.note_other_leader();
+  void note_leader(const Address& leader, const Answer& answer) {
+    if (has_voter(answer.voters, context_.self.node)) return;
+    raft_.note_other_leader();
+    if (raft_.follows(leader)) return;
+    // Its log has forked from that leader's. Only a new agent is safe from the messages of both.
+    if (ledger_.state().recovering() && answer.version > ledger_.map().version &&
+        lease_client_.map().version == 0 && has_voter(raft_.log().voters(), context_.self.node)) {
+      KS_PROBE("council: a recovery yields to a running council");
+      lease_client_.leave("it was recovering a council from old logs, and has found the running one");
+    }
   }
 
   void on_hello(const Address& from, const Hello& hello) {
     if (leader_) return leader_->receive(from, hello);
     if (hello.cluster != 0) raft_.note_survivor();
+    if (raft_.awaits_founding()) context_.post.send(from, Unfounded{});
     const std::optional<Address> leader = lease_client_.leader();
     if (!leader || leader == context_.self.address || leader == from) return;
     context_.post.send(from, Redirect{*leader, context_.post.detour(*leader)});
@@ -230,7 +239,9 @@ class Participant::Impl {
 
   void step_raft() {
     raft_.step();
-    ledger_.catch_up(raft_, context_.now());
+    if (ledger_.catch_up(raft_, context_.now()))
+      context_.configured_have_retired =
+          have_retired(context_.configured, raft_.log().voters(), ledger_.state());
     if (leader_ && (!raft_.leads() || leader_->term() != raft_.term())) leader_.reset();
     if (!leader_ && raft_.leads()) leader_.emplace(context_, raft_, ledger_);
   }
@@ -254,6 +265,7 @@ class Participant::Impl {
   Word word_ = Word::None;
   int forces_left_ = 0;
   Time force_at_ = kLongAgo;
+  Time unfounded_until_ = kLongAgo;
   Time relay_at_ = kLongAgo;
   Time detours_at_ = kLongAgo;
   NodeId carrier_ = context_.self.node;
@@ -268,7 +280,9 @@ Participant::Participant(const Identity& identity, std::vector<Address> council,
 
 Participant::~Participant() = default;
 
-void Participant::add_listed_address(const Address& address) { impl_->add_listed_address(address); }
+void Participant::move_listed_address(const Address& from, const Address& to) {
+  impl_->move_listed_address(from, to);
+}
 void Participant::on_frame(const Address& from, const Bytes& frame) { impl_->receive(from, frame); }
 void Participant::on_datagram(const Address& from, const Bytes& datagram) { impl_->receive(from, datagram); }
 Time Participant::next_deadline() const { return impl_->next_deadline(); }
@@ -278,7 +292,7 @@ void Participant::when_map_is_current(std::function<void()> done) {
   impl_->lease_client().when_map_is_current(std::move(done));
 }
 Status Participant::status() const { return impl_->status(); }
-bool Participant::is_last_listed_voter() const { return impl_->is_last_listed_voter(); }
+void Participant::found() { impl_->found(); }
 void Participant::refuse_copy(ShardId shard, Epoch epoch) {
   impl_->lease_client().request({.kind = Request::Kind::NoRoom, .shard = {shard, epoch}});
 }
@@ -304,6 +318,7 @@ void Participant::report_unreachable(NodeId peer) {
 }
 
 void Participant::drain(NodeId node) {
+  impl_->lease_client().withdraw({.kind = Request::Kind::CancelDrain, .node = node});
   impl_->lease_client().request({.kind = Request::Kind::Drain, .node = node});
 }
 
@@ -314,6 +329,11 @@ void Participant::drain_in_turn(NodeId node) {
 void Participant::stop_asking_to_drain(NodeId node) {
   for (const Request::Kind kind : {Request::Kind::Drain, Request::Kind::Stop})
     impl_->lease_client().withdraw({.kind = kind, .node = node});
+}
+
+void Participant::cancel_drain(NodeId node) {
+  stop_asking_to_drain(node);
+  impl_->lease_client().request({.kind = Request::Kind::CancelDrain, .node = node});
 }
 
 void Participant::forget(NodeId node) {

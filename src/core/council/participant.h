@@ -21,7 +21,7 @@ struct Identity {
   Address address;
   std::string name;
   std::string domain;        // empty: the node is a failure domain of its own
-  bool first_start = false;  // its operator's word that no cluster has had this council before
+  bool first_start = false;  // no cluster has had this council before, so it needs no found()
 };
 
 struct Voter {
@@ -55,10 +55,14 @@ class Listener {
   virtual void on_removed(const std::string& reason, bool drained) = 0;
 };
 
+inline constexpr char kUnfounded[] =
+    "the cluster waits to be founded; if it is new, and not just out of reach, run `keyspan init`";
+
 struct Status {
   std::optional<Address> leader;  // if it was heard from lately
   std::vector<Voter> voters;
   std::string waiting_for;  // in words, why the node is not admitted or has no council; else empty
+  bool awaits_founding = false;
 };
 
 class Participant {
@@ -70,8 +74,8 @@ class Participant {
   Participant(const Participant&) = delete;
   Participant& operator=(const Participant&) = delete;
 
-  // Takes the place of a configured address that is nowhere, of which there must be one.
-  void add_listed_address(const Address& address);
+  // A name in the list has a new address, which must not be in the list yet.
+  void move_listed_address(const Address& from, const Address& to);
 
   // Frames of Lane::Council and datagrams of Topic::Council. Malformed ones are dropped.
   void on_frame(const Address& from, const Bytes& frame);
@@ -84,7 +88,6 @@ class Participant {
   // The reference stays valid, and its contents change only just before on_map_changed().
   const ClusterMap& map() const;
   Status status() const;
-  bool is_last_listed_voter() const;  // of several: the council stops with this node
 
   // Calls `done`, later, once map() holds all that the council had decided by now, or the incarnation is
   // over.
@@ -123,8 +126,13 @@ class Participant {
   void drain(NodeId node);
   void drain_in_turn(NodeId node);  // for a stop: once no node of another domain is giving up shards
   void stop_asking_to_drain(NodeId node);
+  void cancel_drain(NodeId node);      // too late once the node has left the map
   void forget(NodeId node);            // its memory is gone for good: remove it once it is expelled
   std::vector<ShardId> accept_loss();  // start the lost shards again, empty; returns them
+
+  // The cluster is new. For a few seconds, the configured machines may found it if all their logs are blank.
+  // Sent once.
+  void found();
 
   // The voters and members that do not answer are gone: go on without them. A node that is no voter takes it
   // that it is itself cut off if half of the unlisted members are silent, unless told `even_in_a_minority`.

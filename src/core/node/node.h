@@ -87,6 +87,7 @@ class Node final : public NetworkListener,
 
   uint64_t pieces_copied() const { return shards_.pieces_copied(); }
   const Machine* copy_of(ShardId shard, Epoch epoch) const { return shards_.copy_of(shard, epoch); }
+  int64_t bytes_of(ShardId shard) const { return shards_.bytes_of(shard); }
 
   NodeId id() const { return id_; }
   const ClusterMap& map() const { return council_.map(); }

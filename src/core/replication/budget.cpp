@@ -96,9 +96,9 @@ double Budget::kept() const {
   return survivors_ == nodes_ ? 1 : kEvenness * std::min(1.0, std::max(share_, 1.0 / nodes_) * survivors());
 }
 
-bool Budget::fits_spare_copy(int64_t bytes) const {
+int64_t Budget::spare_room() const {
   const bool is_crowded = share_ * std::min(survivors(), staying_) > kCrowded;
-  return is_crowded ? load() + bytes <= admission_limit() / 4 * 3 : fits_copy(bytes);
+  return (is_crowded ? admission_limit() / 4 * 3 : copy_limit()) - load();
 }
 
 void Budget::charge(Uid user, int64_t bytes) {

@@ -49,7 +49,8 @@ class Budget {
 
   bool fits_copy(int64_t bytes) const { return load() + bytes <= copy_limit(); }
   // One that no repair needs. A node with more than its part of the shards leaves room for them to grow.
-  bool fits_spare_copy(int64_t bytes) const;
+  bool fits_spare_copy(int64_t bytes) const { return bytes <= spare_room(); }
+  int64_t spare_room() const;
   bool fits_beside_repair(int64_t bytes) const { return load() + bytes <= admission_limit(); }
   Rationing rationing() const;
 

@@ -41,6 +41,11 @@ class ShardHost {
     return serves ? &shards_[id].replica->machine() : nullptr;
   }
 
+  // Of this node's copy, or 0.
+  int64_t bytes_of(ShardId id) const {
+    return shards_[id].replica ? shards_[id].replica->bytes_charged() : 0;
+  }
+
   Admission& admission() { return admission_; }
   Steering& steering() { return steering_; }
 

@@ -22,8 +22,8 @@ nlohmann::json describe_calls(const programs::Server* server, std::optional<uint
 
 nlohmann::json describe_council(const CouncilNames& names) {
   nlohmann::json addresses = nlohmann::json::array();
-  for (const Address& address : names.known()) {
-    if (!address.is_nowhere()) addresses.push_back(to_string(address));
+  for (const ListedName& name : names.names()) {
+    if (!name.address.is_nowhere()) addresses.push_back(to_string(name.address));
   }
   return addresses;
 }

@@ -81,6 +81,7 @@ Json status(Agent& agent) {
   Json status{
       {"name", self != nullptr ? Json(self->name) : Json()},
       {"waiting_for", agent.refusal().empty() ? council.waiting_for : agent.refusal()},
+      {"awaits_founding", council.awaits_founding},
       {"agent_pid", getpid()},
       {"warden_pid", warden != nullptr ? Json(warden->warden_pid()) : Json()},
       {"parcels_aggregated", agent.node().links().data_packets_aggregated()},
@@ -119,18 +120,19 @@ bool is_own_pid_namespace(const Agent& agent, uint64_t inode) {
          own.st_ino == inode;
 }
 
-Json begin_drain(Agent& agent, const Json& request) {
+void drain(Agent& agent, const Json& request, const admin::Server::Reply& reply) {
   const ClusterMap& map = agent.node().map();
   const NodeId self = agent.node().id();
   const NodeId node = request.contains("node") ? named_node(map, request["node"], false) : self;
-  if (map.find(node) == nullptr) return {{"outside", true}};
+  if (map.find(node) == nullptr) return reply({{"outside", true}});
+  if (request.value("cancel", false)) return agent.drains().cancel(node, reply);
   if (node == self && is_own_pid_namespace(agent, request.value("waits_in_pid_namespace", uint64_t{0}))) {
     throw std::runtime_error(
         "the drain would wait for this very session, which is inside Keyspan: log in as root, or use "
         "--no-wait "
         "and log out");
   }
-  return agent.drains().begin(node, request.value("shards_only", false));
+  agent.drains().begin(node, request.value("shards_only", false), reply);
 }
 
 NodeId forgettable(const ClusterMap& map, NodeId node) {
@@ -153,7 +155,8 @@ void administer(Agent& agent, const Json& request, const admin::Server::Reply& r
   council::Participant& council = agent.node().council();
   if (command == "activity") return reply(activity(agent));
   if (agent.diagnosis().serve(request, 0, reply)) return;
-  if (command == "drain") return reply(begin_drain(agent, request));
+  if (command == "drain") return drain(agent, request, reply);
+  if (command == "shutdown") return agent.shutdown().order(reply);
   if (command == "drain-progress")
     return reply(agent.drains().progress(request.at("id"), request.value("shards_only", false)));
   if (command == "accept-loss")
@@ -161,6 +164,8 @@ void administer(Agent& agent, const Json& request, const admin::Server::Reply& r
 
   if (command == "forget") {
     council.forget(forgettable(council.map(), named_node(council.map(), request.at("node"), true)));
+  } else if (command == "init") {
+    if (council.status().awaits_founding) council.found();
   } else if (command == "force-council") {
     council.force_recovery(request.value("minority", false));
   } else if (command != "status") {

@@ -30,7 +30,7 @@ bool is_shortage(const std::exception& error) {
 }  // namespace
 
 Agent::Agent(os::EventLoop& loop, const Config& config, const node::Options& options,
-             std::vector<UnknownName> unknown)
+             std::vector<ListedName> names)
     : loop_(loop),
       run_dir_(config.run_dir),
       transport_(loop, options.identity.address, transport::ClusterKey::read(config.key_file)),
@@ -39,8 +39,8 @@ Agent::Agent(os::EventLoop& loop, const Config& config, const node::Options& opt
       node_(options, loop.clock(), transport_, disk_, pager_.memory(), *this),
       broadcast_(node_, loop.clock(), std::bind_front(&Diagnosis::answer, &diagnosis_)),
       memory_watch_(loop, node_, config.memory),
-      council_names_(node_.council(), options.council, std::move(unknown)) {
-  if (!council_names_.unknown().empty()) join_by_ = loop.clock().now() + kJoiningPatience;
+      council_names_(node_, std::move(names)) {
+  if (council_names_.first_unknown() != nullptr) join_by_ = loop.clock().now() + kJoiningPatience;
   std::filesystem::remove(run_dir_ / admin::kDrainedFile);
   transport_.set_listener(node_);
   pager_.bind(node_.cache(), std::bind_front(&RemoteWake::send, &remote_wake_),
@@ -61,7 +61,9 @@ Agent::Ending Agent::run() {
 void Agent::stop() {
   ending_ = ending_.value_or(Ending::Stopped);
   node_.council().note_stop();
-  kill_programs(kStopped);
+  last_copies_.note_stop();
+  kill_programs(shutdown_.has_begun() ? "the cluster was shut down" : kStopped);
+  stalled_before_stop_ |= headway_.stalled();
   headway_.note();
   check_leaving_at_ = Time::min();
 }
@@ -75,10 +77,12 @@ bool Agent::poll() {
   const Time now = loop_.turn_time();
   if (now >= join_by_) {
     join_by_ = kNever;
-    if (!council_names_.unknown().empty() && node_.map().version == 0 && !node_.council().status().leader)
-      throw std::runtime_error(council_names_.unknown().back().reason);
+    const ListedName* unknown = council_names_.first_unknown();
+    if (unknown != nullptr && node_.map().version == 0 && !node_.council().status().leader)
+      throw std::runtime_error(unknown->failure);
   }
   council_names_.poll(now);
+  if (node_.map().version == 0 && !founding_announced_) announce_founding();
   if (incarnation_is_over_) end_incarnation();
   if (now >= serve_at_) try_to_serve();
   if (now >= check_leaving_at_) check_leaving(now);
@@ -99,11 +103,16 @@ Time Agent::prepare_to_sleep() {
                    join_by_, serve_at_});
 }
 
+void Agent::announce_founding() {
+  founding_announced_ = node_.council().status().awaits_founding;
+  if (founding_announced_) spdlog::warn(council::kUnfounded);
+}
+
 void Agent::on_admitted(PidRange pids, Time lease_end) {
-  if (leave_at_ != kNever || (ending_ && !node_.cache().has_unsaved_writes())) return;
+  unserved_ = pids;
+  if (ending_ && !(hands_over() && node_.cache().has_unsaved_writes())) return;
   spdlog::info("admitted, with pids {} to {}", pids.first, pids.first + pids.count - 1);
   refusal_.clear();
-  unserved_ = pids;
   lease_end_ = lease_end;
   try_to_serve();
 }
@@ -241,21 +250,30 @@ void Agent::revive_everywhere(pages::SegmentId segment, std::function<void()> do
 // A draining node takes no new programs, and leaves once those that it has have ended by themselves.
 void Agent::follow_drain() {
   const Member* self = node_.map().find(node_.id());
-  if (self == nullptr || !self->draining || std::exchange(draining_, true)) return;
+  if (self == nullptr || std::exchange(draining_, self->draining) == self->draining) return;
+  if (!draining_) {
+    spdlog::info("the drain is called off");
+    if (warden_ && !killing_) warden_->accept_new_programs();
+    return;
+  }
   spdlog::info("draining: this agent ends when its programs have");
   if (warden_) warden_->refuse_new_programs("the node is draining; use another");
   check_leaving_at_ = Time::min();
 }
 
-// A drain tries for as long as it takes, and a stop for as long as bytes move.
+// A drain tries for as long as it takes, and a stop for as long as bytes move or a shard depends on it.
 void Agent::check_leaving(Time now) {
+  check_leaving_at_ = kNever;
+  if (!ending_ && !draining_) return;
   check_leaving_at_ = now + kLeavingCheck;
   if (warden_ && !warden_->has_programs()) kill_programs("the node has drained");
   if (unserved_ && draining_ && !node_.cache().has_unsaved_writes()) incarnation_is_over_ = true;
   if (!ending_) return;
+  if (shutdown_.has_begun() && !shutdown_.advance()) return;
+  if (hands_over() && !draining_) node_.council().drain_in_turn(node_.id());
   const uint64_t saves = node_.cache().saves_confirmed();
   if (node_.cache().has_unsaved_writes() && std::exchange(saves_confirmed_, saves) != saves) headway_.note();
-  if (must_stay() && !headway_.stalled()) return;
+  if (must_stay() && !may_give_up()) return;
   if (has_programs()) {
     // Programs that still exist must keep their userfaultfds, which the warden sees to after a crash.
     spdlog::error(
@@ -271,13 +289,16 @@ void Agent::check_leaving(Time now) {
 
 bool Agent::must_stay() {
   if (has_programs()) return true;
-  if (removed_ || gave_up_) return false;
-  return warden_ || node_.cache().has_unsaved_writes() || copies_to_move() > 0;
+  return hands_over() && (warden_ || node_.cache().has_unsaved_writes() || node_.map().members.size() > 1);
 }
 
-// Even a node that was not asked to drain finishes a repair that only it can.
-int Agent::copies_to_move() const {
-  return draining_ ? copies_on(node_.map(), node_.id()) : last_copies_in_transit(node_.map(), node_.id());
+bool Agent::may_give_up() {
+  const ClusterMap& map = node_.map();
+  const bool is_saving = warden_ || node_.cache().has_unsaved_writes();
+  const bool has_waited = headway_.stalled() || (stalled_before_stop_ && !is_saving);
+  const bool can_drain = draining_ || map.staying_without(node_.id()) >= map.settings.copies;
+  if (!has_waited && (is_saving || can_drain)) return false;
+  return !hands_over() || last_copies_.may_end(has_waited);
 }
 
 std::string Agent::left_behind() {
@@ -285,7 +306,7 @@ std::string Agent::left_behind() {
   if (node_.cache().has_unsaved_writes())
     parts.push_back(fmt::format("unsaved pages, which are lost ({} of them written)",
                                 node_.cache().pages_to_hand_back()));
-  if (const int copies = copies_to_move(); copies > 0)
+  if (const int copies = copies_on(node_.map(), node_.id()); draining_ && copies > 0)
     parts.push_back(
         fmt::format("its copies of {} shards, which are lost if their other holders go too", copies));
   return fmt::format("{}", fmt::join(parts, ", and "));
@@ -296,7 +317,7 @@ void Agent::on_programs_gone(const std::string& why) {
   spdlog::warn("this node's programs are gone: {}", why);
   killing_ = programs_gone_ = true;
   const Member* self = node_.map().find(node_.id());
-  const bool may_save = !removed_ && self != nullptr && self->incarnation != kNoIncarnation;
+  const bool may_save = hands_over() && self != nullptr && self->incarnation != kNoIncarnation;
   if (!may_save || !(ending_ || draining_)) {
     incarnation_is_over_ = true;
     return;

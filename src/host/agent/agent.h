@@ -11,11 +11,13 @@
 #include "agent/drains.h"
 #include "agent/headway.h"
 #include "agent/key_spaces.h"
+#include "agent/last_copies.h"
 #include "agent/memory_watch.h"
 #include "agent/orphans.h"
 #include "agent/outside_keys.h"
 #include "agent/remote_kill.h"
 #include "agent/remote_wake.h"
+#include "agent/shutdown.h"
 #include "base/debris.h"
 #include "devices/translator.h"
 #include "disk/record_file.h"
@@ -34,21 +36,23 @@ class Agent final : public os::Task, node::Host {
  public:
   enum class Ending : uint8_t { Stopped, Removed };
 
-  // To found a cluster takes every council address. So while some are `unknown`, run() throws unless a
+  // To found a cluster takes every council address. So while some `names` have none, run() throws unless a
   // running one answers soon.
   Agent(os::EventLoop& loop, const Config& config, const node::Options& options,
-        std::vector<UnknownName> unknown);
+        std::vector<ListedName> names);
 
   // Serves until stop(), or until the cluster has no more use for this agent. Throws what a stop had to leave
   // behind.
   Ending run();
 
-  // Kills the node's programs, saves their pages, tells the council, and ends run().
+  // Kills the node's programs, saves their pages, drains the node, and ends run(). A drain that cannot
+  // finish is given up only if that loses no shard.
   void stop();
 
   // Whether a program started now would be served.
   bool serving() const { return warden_ && !warden_->frozen() && !killing_; }
   bool has_programs() const { return warden_ && !programs_gone_; }
+  bool is_ending() const { return ending_.has_value(); }
   bool is_saving_last_pages() { return warden_ ? programs_gone_ : node_.cache().has_unsaved_writes(); }
   const std::string& refusal() const { return refusal_; }
 
@@ -61,6 +65,8 @@ class Agent final : public os::Task, node::Host {
   Orphans& orphans() { return orphans_; }
   pager::Pager& pager() { return pager_; }
   Drains& drains() { return drains_; }
+  LastCopies& last_copies() { return last_copies_; }
+  Shutdown& shutdown() { return shutdown_; }
   KeySpaces& key_spaces();  // throws unless it is serving
   Diagnosis& diagnosis() { return diagnosis_; }
   programs::Server* server() { return server_.get(); }
@@ -86,8 +92,10 @@ class Agent final : public os::Task, node::Host {
   void follow_drain();
   void check_leaving(Time now);
   std::string left_behind();
+  bool hands_over() const { return !removed_ && !gave_up_ && !shutdown_.has_begun(); }
   bool must_stay();
-  int copies_to_move() const;
+  bool may_give_up();
+  void announce_founding();
   void on_programs_gone(const std::string& why);
   void end_incarnation();
 
@@ -106,6 +114,8 @@ class Agent final : public os::Task, node::Host {
   Broadcast broadcast_;
   Headway headway_{node_, loop_.clock(), broadcast_};
   Drains drains_{*this, loop_.clock()};
+  LastCopies last_copies_{node_, loop_.clock(), broadcast_};
+  Shutdown shutdown_{node_, loop_.clock(), broadcast_, [this] { stop(); }};
   Orphans orphans_{node_, broadcast_};
   MemoryWatch memory_watch_;
   CouncilNames council_names_;
@@ -125,10 +135,12 @@ class Agent final : public os::Task, node::Host {
   bool incarnation_is_over_ = false;
   bool removed_ = false;
   bool gave_up_ = false;
+  bool stalled_before_stop_ = false;  // the unit's own drain has used up the patience
   std::optional<uint64_t> saves_confirmed_;
   Time check_leaving_at_ = kNever;
 
   std::string refusal_;
+  bool founding_announced_ = false;
   Time join_by_ = kNever;
   std::optional<Ending> ending_;
   Time leave_at_ = kNever;

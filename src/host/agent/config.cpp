@@ -156,7 +156,7 @@ void read_config_file(const std::filesystem::path& file, Config& config) {
   }
 }
 
-node::Options node_options(const Config& config, std::vector<UnknownName>* unknown) {
+node::Options node_options(const Config& config, std::vector<ListedName>* names) {
   const auto require = [](bool given, const char* key, const char* option) {
     if (!given)
       throw ConfigError(fmt::format("{} is not set: add it to the settings file, or give {}", key, option));
@@ -170,13 +170,16 @@ node::Options node_options(const Config& config, std::vector<UnknownName>* unkno
   check_label("name", config.name);
   check_label("domain", config.domain);
   node::Options options{.settings = config.settings, .cache = config.cache};
+  uint32_t unknown = 0;
   for (const std::string& host : config.council) {
+    ListedName name{host};
     try {
-      options.council.push_back(resolve("council", host));
+      name.address = options.council.emplace_back(resolve("council", host));
     } catch (const std::runtime_error& error) {
-      if (unknown == nullptr || unknown->size() + 1 == config.council.size()) throw;
-      unknown->push_back({host, error.what()});
+      if (names == nullptr || ++unknown == config.council.size()) throw;
+      name = {host, Address::nowhere(unknown), error.what()};
     }
+    if (names != nullptr) names->push_back(std::move(name));
   }
   std::sort(options.council.begin(), options.council.end());
   const Address first = options.council.front();
@@ -215,6 +218,8 @@ node::Options node_options(const Config& config, std::vector<UnknownName>* unkno
           "set copies = 2 on every node");
     }
     options.settings.copies = options.council.size() == 1 ? 1 : 2;
+    // No part of a one-node cluster can be running elsewhere.
+    options.identity.first_start |= options.settings.copies == 1;
   }
   return options;
 }

@@ -32,18 +32,20 @@ struct Config {
 // Overwrites what the file names. Throws, naming the key and its line, on anything unknown or out of range.
 void read_config_file(const std::filesystem::path& file, Config& config);
 
-struct UnknownName {
+// One entry of `council`.
+struct ListedName {
   std::string host;
-  std::string reason;
+  Address address;
+  std::string failure;  // why it had no address at the start
 };
 
 inline bool is_loopback(const Address& address) { return address.ip >> 24 == 127; }
 
 // Resolves the addresses and fills in the defaults. Throws with the remedy.
 //
-// A council name that has no address may be a dead machine's. Given `unknown`, it goes there, and
-// keeps its place in the council with an Address that is nowhere. That only makes quorums harder.
-node::Options node_options(const Config& config, std::vector<UnknownName>* unknown = nullptr);
+// A council name that has no address may be a dead machine's. Given `names` to fill, that is no
+// error: it keeps its place with an Address that is nowhere, which only makes quorums harder.
+node::Options node_options(const Config& config, std::vector<ListedName>* names = nullptr);
 
 // Throws if the folder exists, and anyone but root could change it.
 void check_run_dir(const std::filesystem::path& run_dir);

@@ -6,31 +6,31 @@
 
 namespace keyspan::agent {
 
-// Looks up, again and again, the `council` names that had no address at the start. A lookup may take many
-// seconds, so it has a thread of its own.
+// Keeps looking up the names in `council`, since a listed machine may return or be replaced at another
+// address. A lookup may take many seconds, so it has a thread of its own.
 class CouncilNames {
  public:
-  CouncilNames(council::Participant& council, std::vector<Address> known, std::vector<UnknownName> unknown)
-      : council_(council), known_(std::move(known)), unknown_(std::move(unknown)) {}
+  CouncilNames(node::Node& node, std::vector<ListedName> names) : node_(node), names_(std::move(names)) {}
 
-  const std::vector<Address>& known() const { return known_; }
-  const std::vector<UnknownName>& unknown() const { return unknown_; }
+  const std::vector<ListedName>& names() const { return names_; }
+  const ListedName* first_unknown() const;  // that has never had an address; null if there is none
 
+  // A name that has no address now keeps its last one.
   void poll(Time now);
-  Time next_deadline() const { return unknown_.empty() ? kNever : look_at_; }
+  Time next_deadline() const { return check_at_; }
 
  private:
-  using Found = std::vector<std::pair<std::string, Address>>;
+  using Found = std::vector<std::optional<Address>>;  // in the order of names_
 
+  bool is_urgent() const;
   void begin_lookup();
-  void take(const std::string& host, const Address& address);
+  void take(ListedName& name, const Address& address);
 
-  council::Participant& council_;
-  std::vector<Address> known_;
-  std::vector<UnknownName> unknown_;
+  node::Node& node_;
+  std::vector<ListedName> names_;
   std::future<Found> lookup_;
-  Time look_at_;
-  Duration pause_ = 250ms;
+  Time check_at_;
+  Time routine_at_;
 };
 
 }  // namespace keyspan::agent

@@ -7,6 +7,7 @@
 #include "agent/activity.h"
 #include "agent/admin.h"
 #include "agent/agent.h"
+#include "agent/drain_room.h"
 #include "agent/inspection.h"
 
 namespace keyspan::agent {
@@ -138,6 +139,9 @@ void Diagnosis::answer(const Json& question, const Reply& reply) {
   if (command == "headway")
     return reply({{"id", agent_.node().id()}, {"pieces_copied", agent_.node().pieces_copied()}});
   if (command == "last-steps") return reply(agent_.drains().last_steps());
+  if (command == "room") return reply(describe_room(agent_.node(), question.at("leaver")));
+  if (command == "who-stays") return reply(agent_.last_copies().answer(question));
+  if (command == "shutdown") return reply(agent_.shutdown().obey());
   if (command == "orphans") return reply(agent_.orphans().attached_here());
   if (agent_.server() == nullptr) return reply(Json::object());
   if (command == "revive")

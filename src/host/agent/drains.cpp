@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "agent/agent.h"
+#include "agent/drain_room.h"
 
 namespace keyspan::agent {
 namespace {
@@ -11,10 +12,10 @@ namespace {
 constexpr MapVersion kVersionsOfADeath = 3;
 
 constexpr Duration kAskInterval = 1s;
+constexpr Duration kCheckPatience = 5s;  // the command waits meanwhile
 constexpr char kNoAnswer[] = "the node does not answer";
 
-// Stops that gave up together would take every copy of some shards with them. So a stop waits for its turn,
-// which is sure to come, unless an earlier loss is still unrepaired.
+// A stop waits for its turn, which is sure to come unless an earlier loss is still unrepaired.
 bool is_sure_of_a_turn(const ClusterMap& map, NodeId node) {
   const auto answers = [&](NodeId holder) {
     return map.find(holder) != nullptr && !map.find(holder)->suspected;
@@ -24,9 +25,26 @@ bool is_sure_of_a_turn(const ClusterMap& map, NodeId node) {
              map.shards, [&](const Placement& shard) { return std::ranges::all_of(shard.chain, answers); });
 }
 
+// Replies with what `step` makes of a broadcast's answers, or with what it throws.
+Broadcast::Reply replying(Broadcast::Reply reply, std::function<Drains::Json(const Drains::Json&)> step) {
+  return [reply = std::move(reply), step = std::move(step)](const Drains::Json& answers) {
+    try {
+      reply(step(answers));
+    } catch (const std::runtime_error& error) {
+      reply({{"error", error.what()}});
+    }
+  };
+}
+
+const Member& present_member(const ClusterMap& map, NodeId node) {
+  const Member* member = map.find(node);
+  if (member == nullptr) throw std::runtime_error("the node has just left the cluster: see `keyspan status`");
+  return *member;
+}
+
 }  // namespace
 
-Drains::Json Drains::begin(NodeId node, bool shards_only) {
+void Drains::begin(NodeId node, bool shards_only, const Broadcast::Reply& reply) {
   const ClusterMap& map = agent_.node().map();
   const Member& member = *map.find(node);
   if (node != agent_.node().id() && member.suspected && member.incarnation == kNoIncarnation) {
@@ -34,7 +52,39 @@ Drains::Json Drains::begin(NodeId node, bool shards_only) {
         "{0} does not answer, so it cannot drain. If it will not return, run `keyspan recover forget {0}`",
         member.name));
   }
-  drains_[node] = {member, map.version};
+  if (shards_only || member.draining) return reply(ask_council(node, shards_only));
+  const auto check = [this, node, &map](const Json& answers) {
+    require_room(node);
+    if (const int64_t bytes = bytes_without_room(map, node, answers); bytes > 0) {
+      throw std::runtime_error(
+          fmt::format("the other nodes have no room for {} MB of the data, so the drain has not begun: add a "
+                      "node, or remove objects",
+                      ((bytes - 1) >> 20) + 1));
+    }
+    return ask_council(node, false);
+  };
+  agent_.broadcast().ask({{"command", "room"}, {"user", 0}, {"leaver", node}}, kCheckPatience,
+                         replying(reply, check));
+}
+
+void Drains::cancel(NodeId node, const Broadcast::Reply& reply) {
+  const auto call_off = [this, node](const Json& answers) -> Json {
+    const Member& member = present_member(agent_.node().map(), node);
+    if (!answers.empty() && answers.front().value("is_ending", false))
+      throw std::runtime_error(
+          fmt::format("the agent of {} has been stopped: start it again once it has ended", member.name));
+    agent_.node().council().cancel_drain(node);
+    if (const auto found = drains_.find(node); found != drains_.end() && !member.draining)
+      found->second.called_off = true;
+    return {{"name", member.name}, {"draining", member.draining}};
+  };
+  agent_.broadcast().ask({{"command", "last-steps"}, {"user", 0}}, kCheckPatience, replying(reply, call_off),
+                         node);
+}
+
+Drains::Json Drains::ask_council(NodeId node, bool shards_only) {
+  const ClusterMap& map = agent_.node().map();
+  drains_.insert_or_assign(node, Drain{present_member(map, node), map.version});
   agent_.headway().note();
   council::Participant& council = agent_.node().council();
   shards_only ? council.drain_in_turn(node) : council.drain(node);
@@ -46,6 +96,8 @@ Drains::Json Drains::progress(NodeId node, bool shards_only) {
   if (found == drains_.end())
     throw std::runtime_error("the agent has been started again, and knows of no drain: see `keyspan status`");
   const Member& member = found->second.last_seen;
+  if (found->second.called_off)
+    throw std::runtime_error(fmt::format("the drain of {} was called off", member.name));
   if (found->second.drained == false) {
     throw std::runtime_error(fmt::format(
         "{} has left the cluster, but was not seen to finish draining: see `keyspan status`", member.name));
@@ -73,10 +125,6 @@ Drains::Json Drains::progress(NodeId node, bool shards_only) {
   // A stop goes ahead even if it is refused, so it waits for room: the other nodes may be restarting too.
   const bool waits_for_room = shards_only && !stalled && map.members.size() > 1;
   if (!member.draining && !waits_for_room) require_room(node);
-  // Without a council no stop gets a turn, and those that give up together lose shards. So its last listed
-  // machine stays until another returns, or nothing has moved for a while.
-  const bool keeps_council = shards_only && node == agent_.node().id() && member.draining &&
-                             agent_.node().council().is_last_listed_voter() && !agent_.headway().stalled();
   return {{"id", node},
           {"name", member.name},
           {"is_self", node == agent_.node().id()},
@@ -84,13 +132,12 @@ Drains::Json Drains::progress(NodeId node, bool shards_only) {
           {"has_programs", member.incarnation != kNoIncarnation},
           {"copies", copies},
           {"copies_awaited", awaited},
-          {"keeps_council", keeps_council},
           {"stalled", stalled ? Json(obstacle) : Json()},
           {"drained", found->second.drained.has_value()}};
 }
 
 Drains::Json Drains::last_steps() {
-  Json steps{{"has_programs", agent_.has_programs()}};
+  Json steps{{"has_programs", agent_.has_programs()}, {"is_ending", agent_.is_ending()}};
   if (agent_.is_saving_last_pages()) steps["saves_confirmed"] = agent_.node().cache().saves_confirmed();
   return steps;
 }
@@ -128,6 +175,7 @@ void Drains::on_map_changed() {
   const ClusterMap& map = agent_.node().map();
   for (auto& [node, drain] : drains_) {
     if (const Member* member = map.find(node)) {
+      drain.called_off |= drain.last_seen.draining && !member->draining;
       drain.last_seen = *member;
       drain.seen_at = map.version;
       drain.drained.reset();

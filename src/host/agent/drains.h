@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "agent/broadcast.h"
 #include "base/time.h"
 #include "model/cluster_map.h"
 
@@ -18,9 +19,13 @@ class Drains {
 
   Drains(Agent& agent, const Clock& clock) : agent_(agent), clock_(clock) {}
 
-  // Both say how far the drain has come, or throw why it cannot go on.
-  Json begin(NodeId node, bool shards_only);
+  // Both say how far the drain has come, or why it cannot go on. Unless it is part of a stop, a drain begins
+  // only if the node's shards would fit on the others.
+  void begin(NodeId node, bool shards_only, const Broadcast::Reply& reply);
   Json progress(NodeId node, bool shards_only);
+
+  // Says whether the node still drains. Call it until it does not.
+  void cancel(NodeId node, const Broadcast::Reply& reply);
 
   // What keeps this node, once it holds no shard. The map does not tell.
   Json last_steps();
@@ -34,8 +39,10 @@ class Drains {
     std::optional<bool> drained;  // once it has left the map
     Json last_steps;              // the node's latest answer, if it gave one
     Time ask_at;
+    bool called_off = false;
   };
 
+  Json ask_council(NodeId node, bool shards_only);
   const char* last_obstacle(NodeId node, Drain& drain);
   void require_room(NodeId node);
 

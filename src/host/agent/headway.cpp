@@ -28,16 +28,6 @@ int copies_on_draining_nodes(const ClusterMap& map) {
   });
 }
 
-int last_copies_in_transit(const ClusterMap& map, NodeId node) {
-  const auto is_no_help = [&](NodeId holder) {
-    const Member* member = map.find(holder);
-    return holder == node || member == nullptr || member->suspected;
-  };
-  return static_cast<int>(std::ranges::count_if(map.shards, [&](const Placement& shard) {
-    return shard.move && shard.move->source == node && std::ranges::all_of(shard.chain, is_no_help);
-  }));
-}
-
 bool Headway::stalled() {
   const Time now = clock_.now();
   if (now > std::exchange(watched_until_, now + kWatchGap)) note();

@@ -40,7 +40,4 @@ class Headway {
 int copies_on(const ClusterMap& map, NodeId node);
 int copies_on_draining_nodes(const ClusterMap& map);
 
-// The shards that a repair is copying from this node, and that no other node which answers holds.
-int last_copies_in_transit(const ClusterMap& map, NodeId node);
-
 }  // namespace keyspan::agent

@@ -95,9 +95,11 @@ void raise_priority() {
 }
 
 int serve(const Config& config, bool is_installed) {
-  std::vector<UnknownName> unknown;
-  const node::Options options = node_options(config, &unknown);
-  for (const UnknownName& name : unknown) spdlog::warn("{}; trying to join through the others", name.reason);
+  std::vector<ListedName> names;
+  const node::Options options = node_options(config, &names);
+  for (const ListedName& name : names) {
+    if (name.address.is_nowhere()) spdlog::warn("{}; trying to join through the others", name.failure);
+  }
   warden::check_machine();
   raise_descriptor_limit();
   raise_priority();
@@ -108,7 +110,7 @@ int serve(const Config& config, bool is_installed) {
 
   os::EventLoop loop;
   std::optional<Watchdog> watchdog;  // outlives the agent, whose end may hang too
-  Agent agent(loop, config, options, std::move(unknown));
+  Agent agent(loop, config, options, std::move(names));
   const admin::Server admin(loop, config.run_dir / admin::kAdminSocket, admin::Server::Access::Root,
                             [&](const admin::Server::Json& request, int, const admin::Server::Reply& reply) {
                               administer(agent, request, reply);
@@ -148,7 +150,7 @@ int parse_and_serve(int argc, char** argv) {
   app.add_option("--name", config.name, "This node's name (default: the host name)");
   app.add_option("--domain", config.domain, "This node's failure domain, such as its rack");
   app.add_flag("--first-start", config.first_start,
-               "No cluster has had this key and council: do not wait for an earlier one's leases to end");
+               "No cluster has had this key and council: found one at once, without `keyspan init`");
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

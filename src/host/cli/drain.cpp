@@ -14,15 +14,18 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr auto kCancelPatience = 30s;
+
 struct Options {
   Target target;
   std::optional<std::string> name;
   bool no_wait = false;
   bool shards_only = false;
+  bool cancel = false;
 };
 
 Json begin(const Options& options, const std::filesystem::path& agent) {
-  Json request{{"command", "drain"}, {"shards_only", options.shards_only}};
+  Json request{{"command", "drain"}, {"shards_only", options.shards_only}, {"cancel", options.cancel}};
   if (options.name) request["node"] = *options.name;
   if (!options.no_wait && !options.shards_only) {
     struct stat own{};
@@ -35,10 +38,18 @@ Json begin(const Options& options, const std::filesystem::path& agent) {
 const char* awaited(const Json& drain) {
   if (!drain.at("accepted")) return "its turn, or for other nodes to take its shards";
   if (drain.at("copies") != 0) return "its shards to move";
-  if (drain.value("keeps_council", false))
-    return "other nodes' stops, or for another machine that `council` lists";
   return drain.at("has_programs") ? "its programs to end and their pages to be saved"
                                   : "the council to do without it";
+}
+
+void await_cancellation(const Options& options, const std::filesystem::path& agent, Json drain) {
+  const auto deadline = std::chrono::steady_clock::now() + kCancelPatience;
+  for (; drain.value("draining", true); drain = begin(options, agent)) {
+    if (std::chrono::steady_clock::now() > deadline)
+      throw std::runtime_error("the council has not answered, and the drain is called off when it does");
+    std::this_thread::sleep_for(100ms);
+  }
+  fmt::print("{} is not draining\n", printable(drain.at("name")));
 }
 
 void drain(const Options& options) {
@@ -51,12 +62,12 @@ void drain(const Options& options) {
     if (options.shards_only) return fmt::print("this node holds no shard\n");
     throw std::runtime_error("this node is not in a cluster");
   }
+  if (options.cancel) return await_cancellation(options, agent, drain);
   const std::string name = printable(drain.at("name"));
   std::string_view said;
   for (int turn = 1; !drain.at("drained"); ++turn) {
     if (drain.at("accepted") && options.no_wait) return;
-    const bool is_needed = drain.at("copies_awaited") != 0 || drain.value("keeps_council", false);
-    if (drain.at("accepted") && options.shards_only && !is_needed) break;
+    if (drain.at("accepted") && options.shards_only && drain.at("copies_awaited") == 0) break;
     if (!drain.at("stalled").is_null()) {
       throw std::runtime_error(
           fmt::format("{} has not drained, and holds copies of {} shards: {}; see `keyspan status`", name,
@@ -95,6 +106,9 @@ void add_drain(CLI::App& keyspan) {
       ->add_flag("--shards-only", options->shards_only,
                  "Return once its shards have moved, though programs still run")
       ->excludes("--no-wait");
+  command
+      ->add_flag("--cancel", options->cancel, "Call the drain off: the node takes programs and shards again")
+      ->excludes("--no-wait", "--shards-only");
   command->callback([options] { drain(*options); });
 }
 

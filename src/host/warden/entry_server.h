@@ -26,6 +26,7 @@ class EntryServer {
   void welcome_waiting();
 
   void refuse_new(std::string why) { refusal_ = std::move(why); }
+  void accept_new() { refusal_.reset(); }
 
   // Tells every runner why its program is being killed, and takes no more.
   void close(std::string_view why);

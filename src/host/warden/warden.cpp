@@ -264,6 +264,7 @@ void Warden::extend_lease(Time lease_end) {
 
 void Warden::kill_programs(const std::string& why) { impl_->kill_programs(why); }
 void Warden::refuse_new_programs(const std::string& why) { impl_->entry_->refuse_new(why); }
+void Warden::accept_new_programs() { impl_->entry_->accept_new(); }
 bool Warden::has_programs() const { return impl_->control_->runs > 0 || impl_->groups_.any_populated(); }
 bool Warden::frozen() const { return impl_->control_->frozen; }
 const SpaceTags& Warden::space_tags() const { return impl_->space_tags_; }

@@ -73,6 +73,7 @@ class Warden {
 
   // From now on `keyspan run` fails and prints `why`. Programs that are inside go on, and may fork.
   void refuse_new_programs(const std::string& why);
+  void accept_new_programs();
 
   // Whether any program is running, or any `keyspan run` still waits for its end to be committed.
   bool has_programs() const;

@@ -72,7 +72,8 @@ bool LeaseClient::adopt_leader(const Address& from, const Answer& answer) {
     stamp_.at = std::max(stamp_.at, answer.stamp.at);
   } else {
     // Terms start again when a council is founded anew, so a lower one wins once the higher is silent.
-    if (answer.term <= leader_term_ && leader()) return false;
+    // One whose map is older than this node's was recovered from old logs, and must wait likewise.
+    if ((answer.term <= leader_term_ || answer.version < map().version) && leader()) return false;
     stamp_ = answer.stamp;
     leader_term_ = answer.term;
     unanswered_since_.reset();
@@ -194,6 +195,7 @@ void LeaseClient::receive(const MapNews& news) {
 void LeaseClient::follow_own_record() {
   const Member* self = map().find(context_.self.node);
   if (self == nullptr) return leave(kOffTheMap);
+  if (!self->draining && std::exchange(retired_, false)) hurry();
 
   if (running_ != kNoIncarnation && self->incarnation != running_ && !std::exchange(expelled_, true)) {
     listener_.on_expelled(describe(self->expulsion));
@@ -202,7 +204,7 @@ void LeaseClient::follow_own_record() {
 }
 
 void LeaseClient::leave(const std::string& reason) {
-  removed_ = true;
+  if (std::exchange(removed_, true)) return;
   watcher_ = ward_ = kNoNode;
 
   if (running_ != kNoIncarnation && !std::exchange(expelled_, true)) listener_.on_expelled(reason);
@@ -356,6 +358,8 @@ bool LeaseClient::is_settled(const Request& request) const {
     case Request::Kind::Drain:
     case Request::Kind::Stop:
       return member == nullptr || member->draining;
+    case Request::Kind::CancelDrain:
+      return member == nullptr || !member->draining;
     case Request::Kind::Forget:
       return member == nullptr || member->forgotten;
     case Request::Kind::Unreachable:

@@ -29,6 +29,7 @@ class LeaseClient {
   void request(const Request& request);
   void withdraw(const Request& request);
   void programs_gone(bool has_unsaved_pages);
+  void leave(const std::string& reason);  // calls the listener
   void note_shard_answer() { witness_ = true; }
   void note_stop() { stopping_ = true; }
   void when_map_is_current(std::function<void()> done);
@@ -57,7 +58,6 @@ class LeaseClient {
   void take_grant(const Grant& grant, MapVersion version);
   void settle_doubts();
   void follow_own_record();
-  void leave(const std::string& reason);
   Incarnation lease_wanted() const;
   bool is_content() const;
   void hurry();

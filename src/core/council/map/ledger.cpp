@@ -26,17 +26,18 @@ T decode_committed(const Bytes& bytes) {
 Bytes as_change(const Delta& delta) { return encode(Change(delta)); }
 Bytes as_change(const State& state) { return encode(Change(state)); }
 
-void Ledger::catch_up(Raft& raft, Time now) {
+bool Ledger::catch_up(Raft& raft, Time now) {
   const RaftLog& log = raft.log();
-  if (log.inherited()) return;
-  if (resets_ != raft.resets()) {
-    resets_ = raft.resets();
+  if (log.inherited()) return false;
+  const bool was_reset = std::exchange(resets_, raft.resets()) != raft.resets();
+  if (was_reset) {
     applied_ = log.first();
     replace(applied_ == 0 ? State() : decode_committed<State>(log.snapshot().state));
   }
-  if (applied_ == raft.commit()) return;
+  if (applied_ == raft.commit()) return was_reset;
   while (applied_ < raft.commit()) apply_entry(log.at(++applied_), now);
   if (log.is_long()) raft.compact(applied_, encode(state_));
+  return true;
 }
 
 void Ledger::apply_entry(const Entry& entry, Time now) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <optional>
 #include <vector>
@@ -23,6 +24,7 @@ struct State {
   // The latest nodes to leave the map. One that never got a map does not know that it had joined.
   std::deque<NodeId> departed;
 
+  bool has_departed(NodeId node) const { return std::ranges::count(departed, node) > 0; }
   bool recovering() const { return recovery != Mandate::Majority; }
   KS_FIELDS(map, recovery, resumed_from, resumed_at, departed)
 };
@@ -39,8 +41,8 @@ class Ledger {
     Time applied_at;
   };
 
-  // Applies what Raft has committed, and keeps its log short.
-  void catch_up(Raft& raft, Time now);
+  // Applies what Raft has committed, and keeps its log short. False if there was nothing new.
+  bool catch_up(Raft& raft, Time now);
 
   const State& state() const { return state_; }
   const ClusterMap& map() const { return state_.map; }

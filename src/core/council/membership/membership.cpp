@@ -83,6 +83,7 @@ void Membership::decide(Delta& delta) {
     ++member;
   }
   to_drain_.clear();
+  to_keep_.clear();
 }
 
 bool Membership::has_turn(NodeId node, const Member& member) {
@@ -200,7 +201,7 @@ void Membership::consider_applicant(NodeId node, Contact& contact, Delta& delta)
 }
 
 std::optional<Member> Membership::review(NodeId node, Member member, Contact& contact, Delta& delta) {
-  member.draining |= to_drain_.contains(node);
+  member.draining = (member.draining || to_drain_.contains(node)) && !to_keep_.contains(node);
   member.forgotten = contact.forgotten;
 
   // One that still asks for its lease, or has no map, has missed the map that expelled it, and could take no
@@ -231,11 +232,9 @@ std::optional<Member> Membership::review(NodeId node, Member member, Contact& co
     return member;
   }
 
-  const bool drained = contact.hello && contact.hello->retired && count_shards(node) == 0;
+  const bool drained = member.draining && contact.hello && contact.hello->retired && count_shards(node) == 0;
   // Its agent stops when it leaves the map, which must not cost the council its leader or its quorum.
   const auto can_stop = [&] {
-    // A council of one address has no successor to wait for.
-    if (context_.configured == std::vector{member.address}) return true;
     return contact.replaced || contact.silent || (node != context_.self.node && seating_.can_spare(node));
   };
   if ((drained || contact.gone()) && can_stop()) {

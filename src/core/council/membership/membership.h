@@ -19,6 +19,7 @@ class Membership {
 
   void drain(NodeId node);
   void stop(NodeId node);  // a drain that waits its turn
+  void cancel_drain(NodeId node) { to_keep_.insert(node); }
   void forget(NodeId node);
 
   // Whether the contact's lease may be renewed, as far as the leader's own plans for it go.
@@ -57,6 +58,7 @@ class Membership {
   const Seating& seating_;
   absl::btree_set<NodeId> to_drain_;
   absl::btree_set<NodeId> to_stop_;
+  absl::btree_set<NodeId> to_keep_;
   absl::btree_map<NodeId, Turn> turns_;        // of draining members
   std::optional<std::string> leaving_domain_;  // of those whose turn it is, if they share one
   Time next_stop_at_ = context_.now() + kPauseBetweenStops;

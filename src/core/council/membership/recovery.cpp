@@ -142,6 +142,17 @@ std::optional<State> Recovery::resume(NodeId newest, bool waited) {
     }
     return std::nullopt;
   }
+  // This election met the running council at a configured address, unless that had learned to do without.
+  const auto stays_configured = [&](const auto& entry) {
+    return entry.second.stays() && context_.is_configured(entry.second.address);
+  };
+  if (takes_offer && !is_forced() && std::ranges::none_of(best.members, stays_configured)) {
+    KS_PROBE("council: old logs meet a cluster that went on without them");
+    obstacle_ =
+        "the voters' logs are old, and the cluster has had other voters since; force a recovery if those are "
+        "gone";
+    return std::nullopt;
+  }
   if (!is_forced() && has_stopped(best)) return reboot(best, waited);
   // The logs and a few survivors may all be out of date together.
   std::vector<std::string> missing;

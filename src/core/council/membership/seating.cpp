@@ -14,12 +14,31 @@ constexpr Duration kVoterSilence = 1500ms;
 constexpr Duration kLearningTime = 10s;
 constexpr size_t kFewestForRecovery = 3;
 
+// One that has left the map goes on voting until it hears of that.
+bool is_leaving(const State& state, NodeId node) {
+  const Member* member = state.map.find(node);
+  return member != nullptr ? member->draining : state.has_departed(node);
+}
+
 }  // namespace
 
+bool have_retired(const std::vector<Address>& configured, const Voters& voters, const State& state) {
+  bool retired = false;
+  for (const Voter& voter : voters) {
+    if (std::ranges::count(configured, voter.address) == 0) continue;
+    const Member* member = state.map.find(voter.node);
+    if (is_leaving(state, voter.node)) {
+      retired = true;
+    } else if (member == nullptr || !member->suspected) {
+      return false;
+    }
+  }
+  return retired;
+}
+
 Seating::Fitness Seating::fitness(NodeId node, const Address& address) const {
-  const Member* member = ledger_.map().find(node);
   const Contact* contact = roster_.find(node);
-  if ((member != nullptr && member->draining) || (contact != nullptr && contact->gone())) {
+  if (is_leaving(ledger_.state(), node) || (contact != nullptr && contact->gone())) {
     return Fitness::Leaving;
   }
   return context_.is_configured(address) ? Fitness::Configured : Fitness::Substitute;
@@ -36,11 +55,16 @@ Seating::Fitness Seating::fitness_of_voter(const Voter& voter) const {
 }
 
 bool Seating::is_last_configured(const Voter& voter) const {
-  return context_.is_configured(voter.address) &&
+  return !context_.configured_have_retired && context_.is_configured(voter.address) &&
          std::ranges::none_of(raft_.log().voters(), [&](const Voter& other) {
            return other != voter && context_.is_configured(other.address) &&
                   fitness_of_voter(other) > Fitness::Ailing;
          });
+}
+
+// Were it to lose its seat before a configured voter that has crashed, every quorum would need that one.
+bool Seating::keeps_retirement(const Voter& voter) const {
+  return context_.configured_have_retired && have_retired(context_.configured, {voter}, ledger_.state());
 }
 
 bool Seating::can_spare(NodeId node) const {
@@ -50,7 +74,9 @@ bool Seating::can_spare(NodeId node) const {
   const auto stays_configured = [&](const Voter& voter) {
     return voter.node != node && fitness_of_voter(voter) == Fitness::Configured;
   };
-  if (context_.is_configured(seat->address) && std::ranges::none_of(voters, stays_configured)) return false;
+  if (!context_.configured_have_retired && context_.is_configured(seat->address) &&
+      std::ranges::none_of(voters, stays_configured))
+    return false;
   const auto staying = std::ranges::count_if(voters, [&](const Voter& voter) {
     return voter.node != node && fitness_of_voter(voter) > Fitness::Leaving;
   });
@@ -96,7 +122,7 @@ void Seating::review() {
   const Voter worst = std::ranges::min(voters, {}, [&](const Voter& voter) {
     const bool superseded = std::ranges::count(voters, voter.address, &Voter::address) > 1;
     return std::tuple(is_last_configured(voter), fitness_of_voter(voter), !superseded,
-                      voter.node == context_.self.node);
+                      keeps_retirement(voter), voter.node == context_.self.node);
   });
   const Fitness worst_fitness = is_last_configured(worst) ? Fitness::Configured : fitness_of_voter(worst);
   if (voters.size() > seats) return unseat(worst);
@@ -127,10 +153,12 @@ void Seating::review() {
 }
 
 void Seating::seat(const Voter& candidate) {
+  const auto rank = [&](const Voter& voter) {
+    return std::pair(voter.address != candidate.address, keeps_retirement(voter));
+  };
   std::optional<Voter> dead;
   for (const Voter& voter : raft_.log().voters()) {
-    if (fitness_of_voter(voter) == Fitness::Dead && (!dead || voter.address == candidate.address))
-      dead = voter;
+    if (fitness_of_voter(voter) == Fitness::Dead && (!dead || rank(voter) < rank(*dead))) dead = voter;
   }
   if (!dead) {
     KS_PROBE("council: voter added");

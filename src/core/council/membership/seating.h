@@ -6,12 +6,16 @@
 
 namespace keyspan::council {
 
+// Whether the last working voter at these addresses is draining, or has left the map. No quorum then needs
+// one. A crash or a cut cannot bring that about, since that voter must itself have committed it.
+bool have_retired(const std::vector<Address>& configured, const Voters& voters, const State& state);
+
 // Keeps as many live voters as there are configured addresses, and at those addresses when it can.
 //
 // A dead voter is swapped for a new one, so that no quorum needs the newcomer. A live one goes after the new
 // one is added. Three never become two, so two of the old voters store each change, and one bad disk cannot
-// hide it from a recovery. The last working voter at a configured address keeps its seat, since no quorum can
-// do without it.
+// hide it from a recovery. The last working voter at a configured address keeps its seat until it drains,
+// since no quorum can do without it.
 class Seating {
  public:
   Seating(Context& context, Raft& raft, const Ledger& ledger, Roster& roster)
@@ -30,6 +34,7 @@ class Seating {
   Fitness fitness(NodeId node, const Address& address) const;
   Fitness fitness_of_voter(const Voter& voter) const;
   bool is_last_configured(const Voter& voter) const;
+  bool keeps_retirement(const Voter& voter) const;
   std::optional<Voter> best_candidate() const;
   void seat(const Voter& candidate);
   void unseat(const Voter& voter);

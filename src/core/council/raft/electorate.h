@@ -23,8 +23,8 @@ class Electorate {
   bool is_joint() const { return leaving_ != kNoNode; }
   NodeId leaving() const { return leaving_; }
 
-  // The highest value that a whole quorum has reached. Each quorum holds a voter at a configured address,
-  // unless an operator has declared all those machines gone. Requires voters.
+  // The highest value that a whole quorum has reached. Each quorum holds a voter at one of the `configured`
+  // addresses, if any voter is at one. Requires voters.
   template <class Value, class Read>
   Value reached_by_quorum(Read read, const std::vector<Address>& configured) const {
     absl::InlinedVector<Value, 8> before;

@@ -118,7 +118,12 @@ Value Raft::reached_by_quorum(Value own, Read read) const {
       [&](const Voter& voter) {
         return voter.node == context_.self.node ? own : std::invoke(read, peers_.at(voter.node));
       },
-      context_.configured);
+      needed_in_quorum());
+}
+
+const std::vector<Address>& Raft::needed_in_quorum() const {
+  static const std::vector<Address> none;
+  return context_.configured_have_retired ? none : context_.configured;
 }
 
 uint64_t Raft::confirmed_round() const { return reached_by_quorum(round_, &Peer::round); }

@@ -18,7 +18,9 @@ namespace keyspan::council {
 // log with its own, so the newest log of all wins, and the votes fence off every older leader.
 //
 // That election also needs every *configured* address, and every quorum holds a voter at one of them. So the
-// two always meet, whatever the disks say, and one list of addresses never has two working councils.
+// two always meet, whatever the disks say, and no faults give one list of addresses two working councils.
+// Only an operator can free a council of the configured machines, by retiring them or declaring them gone.
+// They may then return empty, so blank logs found a council only on an operator's word.
 //
 // Elections are in raft_election.cpp, replication in raft.cpp.
 class Raft {
@@ -38,6 +40,10 @@ class Raft {
   void note_other_leader();
   // A member of a running cluster was heard: do not found a new one.
   void note_survivor();
+  // For a few seconds, this node may found a council.
+  void allow_founding();
+  // It is at a configured address, and neither it nor any node that it hears knows of a cluster.
+  bool awaits_founding() const;
   // For a few seconds, an election needs only the votes of those who answer. It asks all `members`, since any
   // may once have been a voter. A node at no configured address needs most of them, unless the word is of any
   // node.
@@ -50,6 +56,7 @@ class Raft {
   uint64_t resets() const { return resets_; }  // counts the times that a snapshot replaced the log
   void compact(Index index, Bytes state) { log_.compact(index, std::move(state)); }
   Term term() const { return term_; }
+  bool follows(const Address& leader) const { return role_ == Role::Follower && leader_ == leader; }
 
   // Why the last election failed, in words.
   const std::string& obstacle() const { return obstacle_; }
@@ -107,6 +114,8 @@ class Raft {
   template <class Value, class Read>
   Value reached_by_quorum(Value own, Read read) const;
 
+  const std::vector<Address>& needed_in_quorum() const;
+
   void follow(Term term);
   void restart_election_timer();
   void on_election_timeout();
@@ -116,6 +125,7 @@ class Raft {
   std::string describe_obstacle() const;
   bool is_outsider() const { return log_.blank() && !context_.is_configured(context_.self.address); }
   bool is_forced() const { return election_.word != Word::None; }
+  bool may_found() const { return context_.self.first_start || context_.now() < founding_until_; }
   bool may_be_cut_off() const;
   bool logs_suffice() const;
   bool may_lead(const Position& candidate, bool forced) const;
@@ -143,12 +153,14 @@ class Raft {
   Time other_leader_until_ = kLongAgo;
   Time survivor_until_ = kLongAgo;
   Time rival_until_ = kLongAgo;
+  Time founding_until_ = kLongAgo;
   Time forced_until_ = kLongAgo;
   std::vector<Address> members_;  // as of the last force()
   Word word_ = Word::None;        // likewise
   Time aside_until_ = kLongAgo;
   Election election_;
   std::string obstacle_;
+  bool heard_only_blanks_ = false;  // in the last election
 
   // As a follower.
   Address leader_;

@@ -16,7 +16,7 @@ constexpr Duration kOtherLeaderMemory = 800ms;
 constexpr Duration kSurvivorMemory = 3s;
 constexpr Duration kRivalMemory = 3s;
 
-constexpr Duration kForceWindow = 3s;
+constexpr Duration kWordWindow = 3s;
 
 constexpr Duration kHeadStart = 2 * kElectionTimeout;
 constexpr Duration kAsideTime = 60s;
@@ -30,9 +30,16 @@ void Raft::note_other_leader() { other_leader_until_ = context_.now() + kOtherLe
 
 void Raft::note_survivor() { survivor_until_ = context_.now() + kSurvivorMemory; }
 
+void Raft::allow_founding() { founding_until_ = context_.now() + kWordWindow; }
+
+bool Raft::awaits_founding() const {
+  return log_.blank() && heard_only_blanks_ && !context_.self.first_start &&
+         context_.now() >= std::max(survivor_until_, other_leader_until_);
+}
+
 void Raft::force(std::vector<Address> members, Word word) {
   word_ = context_.now() < forced_until_ ? std::max(word_, word) : word;
-  forced_until_ = context_.now() + kForceWindow;
+  forced_until_ = context_.now() + kWordWindow;
   members_ = std::move(members);
 }
 
@@ -69,6 +76,8 @@ void Raft::on_election_timeout() {
     const bool was_trial = election_.trial;
     count_votes(true);
     if (role_ == Role::Leader || election_.trial != was_trial) return;
+    heard_only_blanks_ = std::ranges::all_of(
+        election_.replies, [](const auto& each) { return !each.second || each.second->blank; });
     obstacle_ = describe_obstacle();
   }
   role_ = Role::Follower;
@@ -172,11 +181,11 @@ std::optional<Mandate> Raft::mandate(bool time_is_up) const {
            reply->second->voter == voter.node;
   };
   const bool is_voter = !log_.inherited() && has_voter(log_.voters(), context_.self.node);
-  if (is_voter && log_.electorate().reached_by_quorum<bool>(has_granted, context_.configured))
+  if (is_voter && log_.electorate().reached_by_quorum<bool>(has_granted, needed_in_quorum()))
     return Mandate::Majority;
 
   const bool unanimous = granted == election_.replies.size();
-  const bool nothing_lost = log_.blank() ? !is_forced() : logs_suffice();
+  const bool nothing_lost = log_.blank() ? may_found() && !is_forced() : logs_suffice();
   if (unanimous && nothing_lost) return Mandate::Unanimous;
   if (is_forced() && !may_be_cut_off() && refused == 0 && (unanimous || time_is_up)) return Mandate::Forced;
   return std::nullopt;
@@ -227,6 +236,10 @@ std::string Raft::describe_obstacle() const {
     if (!reply) silent.push_back(to_string(address));
     if (reply && reply->blank) ++blank;
     if (reply && !reply->granted) refused = true;
+  }
+  if (awaits_founding()) {
+    if (silent.empty()) return kUnfounded;
+    return fmt::format("{}, but first start the agents at {}", kUnfounded, fmt::join(silent, ", "));
   }
   if (!silent.empty()) {
     return fmt::format(

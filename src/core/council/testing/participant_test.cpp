@@ -387,9 +387,6 @@ TEST_P(Council, LostVotersAreReplacedAndNewcomersStillJoin) {
     ASSERT_TRUE(cluster.settles());
   }
   EXPECT_EQ(voter_addresses(cluster.agent(7)).size(), 3U);
-  cluster.agent(2).participant->drain(cluster.agent(2).id);
-  cluster.run(10s);
-  EXPECT_FALSE(cluster.agent(2).removed) << "the last configured voter left";
   cluster.crash(2);
   cluster.run(10s);
   EXPECT_FALSE(cluster.agent(7).participant->status().leader);
@@ -401,6 +398,41 @@ TEST_P(Council, LostVotersAreReplacedAndNewcomersStillJoin) {
   EXPECT_THAT(
       voter_addresses(cluster.agent(7)),
       testing::ElementsAre(TestCluster::address(0), TestCluster::address(1), TestCluster::address(2)));
+}
+
+TEST_P(Council, SubstitutesGoOnAloneOnceTheLastListedMachineHasDrained) {
+  for (const auto& [voters, nodes] : {std::pair(1, 3), {3, 5}, {3, 7}, {5, 8}, {5, 11}}) {
+    TestCluster& cluster = make({.nodes = nodes + 1, .voters = voters});
+    for (int machine = 0; machine < nodes; ++machine) cluster.start(machine);
+    for (int machine = 0; machine < voters; ++machine) {
+      ASSERT_TRUE(cluster.settles()) << voters << " of " << nodes;
+      if (machine == voters - 1 || cluster.draw(2) == 0) {
+        cluster.agent(machine).participant->drain_in_turn(cluster.agent(machine).id);
+        ASSERT_TRUE(cluster.run_until([&] { return cluster.agent(machine).drained; }))
+            << voters << " of " << nodes;
+      }
+      cluster.crash(machine);
+    }
+    cluster.run(10s);
+    EXPECT_TRUE(cluster.healthy()) << voters << " of " << nodes;
+    cluster.start_all();
+    EXPECT_TRUE(cluster.settles());
+    EXPECT_EQ(cluster.expulsions(), 0);
+  }
+}
+
+TEST_P(Council, ADrainThatIsCalledOffEndsEitherWay) {
+  TestCluster& cluster = boot();
+  TestAgent& leaver = cluster.agent(static_cast<int>(cluster.draw(4)));
+  const Duration delay = 1ms * cluster.draw(2500);
+  cluster.agent(4).participant->drain(leaver.id);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.agent(4).map().find(leaver.id)->draining; }));
+  cluster.run(delay);
+  cluster.agent(4).participant->cancel_drain(leaver.id);
+  cluster.run(5s);
+  EXPECT_TRUE(cluster.settles());
+  EXPECT_TRUE(delay > 1s || !leaver.removed);
+  EXPECT_NE(leaver.drained, depends_on(cluster.agent(4).map(), leaver.id));
 }
 
 TEST_P(Council, SubstitutesGoOnAloneOnlyOnAnOperatorsWord) {

@@ -84,6 +84,8 @@ void check_data_dir(const std::filesystem::path& data_dir) {
 void check_agent(const std::optional<Json>& status) {
   if (!status)
     throw Warning("none answers; start it with `systemctl start keyspan`, and see its log if it ends again");
+  if (status->value("awaits_founding", false))
+    throw std::runtime_error(cli::printable(status->at("waiting_for")));
   if (!status->at("serving")) {
     throw std::runtime_error(
         fmt::format("not serving: {}; if most of the council's peers are ok below, open their UDP port too, "
@@ -106,8 +108,7 @@ void check_members(const Json& status) {
   }
 }
 
-// An agent keeps the addresses that the `council` names had at its start. A list that is only shorter or
-// longer than this machine's has a name without an address.
+// A list that is only shorter or longer than this machine's has a name without an address.
 void check_council_addresses(const std::filesystem::path& run_dir, const std::vector<Address>& listed) {
   constexpr size_t kMostNamed = 8;
   std::set<std::string> present;
@@ -127,10 +128,9 @@ void check_council_addresses(const std::filesystem::path& run_dir, const std::ve
     stale.push_back(fmt::format("and {} more", others));
   }
   throw std::runtime_error(fmt::format(
-      "`council` here means {}, but the agents of {} started with other addresses, so fewer crashes can "
-      "freeze "
-      "the cluster; if a listed machine has a new address and nothing runs at the old one, restart those "
-      "agents one at a time; if the setting has changed, stop every agent and then start them",
+      "`council` here means {}, but the agents of {} use other addresses, so fewer crashes can freeze the "
+      "cluster; they follow a name to its new address within a minute, so if this lasts, fix the name "
+      "service there; if the setting has changed, run `keyspan shutdown` and start every agent",
       fmt::join(present, ", "), fmt::join(stale, ", ")));
 }
 

@@ -68,11 +68,12 @@ Report examine(const Subject& subject) {
     config = subject.cluster_dir.empty()
                  ? own_config(subject.config_file)
                  : local_config(cli::LocalCluster::open(subject.cluster_dir), subject.node);
-    std::vector<agent::UnknownName> unknown;
-    options = agent::node_options(config, &unknown);
+    std::vector<agent::ListedName> names;
+    options = agent::node_options(config, &names);
     std::erase_if(options->council, std::mem_fn(&Address::is_nowhere));
-    if (!unknown.empty())
-      throw Warning(unknown.back().reason + "; this node can join a cluster, but not start one");
+    const auto unknown = std::ranges::find_if(names, &Address::is_nowhere, &agent::ListedName::address);
+    if (unknown != names.end())
+      throw Warning(unknown->failure + "; this node can join a cluster, but not start one");
     if (options->settings.copies == 1)
       throw Warning("a crash loses objects; list 3 or 5 machines as the council");
   });

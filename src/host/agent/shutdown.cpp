@@ -1,0 +1,58 @@
+#include "agent/shutdown.h"
+
+#include <spdlog/spdlog.h>
+
+#include "agent/headway.h"
+
+namespace keyspan::agent {
+namespace {
+
+constexpr Duration kRound = 1s;
+
+// Time for a confirmation to arrive, even if it must be sent again.
+constexpr Duration kLinger = 2s;
+
+}  // namespace
+
+void Shutdown::order(Broadcast::Reply reply) {
+  operators_.push_back(std::move(reply));
+  give_up_at_ = clock_.now() + Headway::kAnswerPatience;
+  confirmed_.insert(node_.id());
+  obey();
+}
+
+Broadcast::Json Shutdown::obey() {
+  if (!has_begun()) {
+    spdlog::warn("an operator is shutting the cluster down");
+    ends_at_ = clock_.now() + kLinger;
+    stop_();
+  }
+  return {{"id", node_.id()}};
+}
+
+bool Shutdown::advance() {
+  if (operators_.empty()) return clock_.now() >= ends_at_;
+  if (!std::exchange(asking_, true))
+    broadcast_.ask({{"command", "shutdown"}, {"user", 0}}, kRound,
+                   std::bind_front(&Shutdown::on_answers, this));
+  return false;
+}
+
+// A round passes over nodes that are suspected just then, so there may be several.
+void Shutdown::on_answers(const Broadcast::Json& answers) {
+  asking_ = false;
+  for (const Broadcast::Json& answer : answers) confirmed_.insert(answer.value("id", kNoNode));
+  std::vector<std::string> silent;
+  for (const auto& [node, member] : node_.map().members) {
+    if (confirmed_.contains(node)) continue;
+    const bool may_answer = !member.suspected || member.incarnation != kNoIncarnation;
+    if (may_answer && clock_.now() < give_up_at_) return;
+    silent.push_back(member.name);
+  }
+  std::ranges::sort(silent);
+  ends_at_ = clock_.now() + kLinger;  // so it ends last, and the command can wait for it alone
+  for (const Broadcast::Reply& reply : std::exchange(operators_, {}))
+    reply({{"stopped", confirmed_.size()}, {"silent", silent}});
+}
+
+}  // namespace keyspan::agent

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "agent/broadcast.h"
+
+namespace keyspan::agent {
+
+// This agent's part in `keyspan shutdown`, in which every agent ends and hands nothing over.
+class Shutdown {
+ public:
+  // `stop` is called once, when this agent hears the order.
+  Shutdown(const node::Node& node, const Clock& clock, Broadcast& broadcast, std::function<void()> stop)
+      : node_(node), clock_(clock), broadcast_(broadcast), stop_(std::move(stop)) {}
+
+  // Passes an operator's order to every member. The reply names those that did not confirm it.
+  void order(Broadcast::Reply reply);
+  Broadcast::Json obey();
+
+  bool has_begun() const { return ends_at_ != kNever; }
+
+  // Call it often once it has begun. True when the agent may end.
+  bool advance();
+
+ private:
+  void on_answers(const Broadcast::Json& answers);
+
+  const node::Node& node_;
+  const Clock& clock_;
+  Broadcast& broadcast_;
+  const std::function<void()> stop_;
+  Time ends_at_ = kNever;
+
+  std::vector<Broadcast::Reply> operators_;
+  absl::flat_hash_set<NodeId> confirmed_;
+  bool asking_ = false;
+  Time give_up_at_;
+};
+
+}  // namespace keyspan::agent

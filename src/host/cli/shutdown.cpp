@@ -1,0 +1,42 @@
+// keyspan shutdown: stops every node.
+
+#include <fmt/ranges.h>
+
+#include <thread>
+
+#include "cli/commands.h"
+#include "cli/target.h"
+
+namespace keyspan::cli {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kPatience = 60s;
+
+void shut_down(const Target& target) {
+  const std::filesystem::path agent = target.run_dir();
+  const Json outcome = ask_agent(agent, {{"command", "shutdown"}}, kPatience);
+  while (try_status(agent, kPatience)) std::this_thread::sleep_for(100ms);
+  const int stopped = outcome.at("stopped");
+  fmt::print("{} {} shut down\n", stopped, stopped == 1 ? "node has" : "nodes have");
+  std::vector<std::string> silent;
+  for (const Json& name : outcome.at("silent")) silent.push_back(printable(name));
+  if (!silent.empty()) {
+    throw std::runtime_error(
+        fmt::format("no answer came from {}; run `keyspan shutdown` wherever an agent still runs",
+                    fmt::join(silent, ", ")));
+  }
+}
+
+}  // namespace
+
+void add_shutdown(CLI::App& keyspan) {
+  auto target = std::make_shared<Target>();
+  CLI::App* command = keyspan.add_subcommand(
+      "shutdown", "Stop every node of the cluster, which kills all programs and ends all objects");
+  target->add_options(*command);
+  command->callback([target] { shut_down(*target); });
+}
+
+}  // namespace keyspan::cli
