@@ -10,14 +10,14 @@ from localcluster import eventually
 from puppet import KEY, Puppet
 
 FREE, HELD = 0, 2
-WAITER = f"""import ctypes, os, struct, sys, threading, time
+WAITER = f"""import ctypes, os, re, struct, sys, threading, time
 libc = ctypes.CDLL(None)
 libc.shmat.restype = ctypes.c_size_t
 mutex = libc.shmat(libc.shmget({KEY}, 0, 0), None, 0)
 ctypes.memmove(mutex, struct.pack("i12xi", {HELD}, 128), 20)  # process-shared
 deadline = int(time.time()) + 1 + int(sys.argv[1])
 def report_sleep():
-    while time.time() < deadline and not open("/proc/self/syscall").read().startswith("202 " + hex(mutex)):
+    while time.time() < deadline and not re.match("202 0x[0-9a-f]*000 0x109 ", open("/proc/self/syscall").read()):
         time.sleep(0.01)
     print(deadline, flush=True)
 reporter = threading.Thread(target=report_sleep)
