@@ -33,6 +33,11 @@ A seccomp filter sees only a call's number, arguments and address. Reporting eve
 A trial stopped every program at every call from its first `shmat` on, which is the one way left to see such a wake and correct its count. The test passed. But a process has one tracer, so plain `perl` under `strace` ended at its `shmat` with status 125,
 as any program with a segment would under a debugger. That breaks 0.4.0's documented use for a wake that needs both a hidden instruction and an unchanged word, so it was undone.
 
+The pager could catch the wake's page fault, now that a sleeper's node [only reads the page](futex-wait-loses-page.md#a-lasting-view). Beside a sleeper on another node, 40 of 40 hidden wakes faulted. Just after a store to the same page, which is the usual order, 0 of 40 did.
+A page table cannot allow that store and stop the wake, and the answer to a fault cannot correct the call's count. So no fix in the pager can be exact, and none was built.
+
+libc's own wakes now pass the shim, so a filter could tell them from hidden ones in a process that has a segment. But the filter is set before the program starts, and one that is added at `shmat` can have no listener and would outlive `exec`.
+
 ## robust-mutex-stays-held
 The kernel marks a dead owner's lock while the thread exits, when it no longer waits for a page. The tracer could walk the list at an exit stop, but would need the dying process to fetch the page for
 it, and a crashed machine has no such stop. Refusing is no better: a libc may register a list for every thread, as glibc does, so programs that never make such a mutex would be refused. They get a warning.
