@@ -459,6 +459,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md), and an accoun
 | [tests-on-a-slow-host](bugs/tests-on-a-slow-host.md) | Four suites failed while the host took the cores away |
 | [thawed-semop-sleeps-on](bugs/thawed-semop-sleeps-on.md) | A thawed semop went on sleeping, where Linux gives EINTR |
 | [thread-exec-trips-sandbox](bugs/thread-exec-trips-sandbox.md) | A program's own seccomp filter killed it at a second thread's `exec` |
+| [third-node-starves](bugs/third-node-starves.md) | A node got no turn at a lock that others kept busy |
 | [threads-keep-a-mutex](bugs/threads-keep-a-mutex.md) | A process that took a lock again with no fault kept it from other nodes |
 | [threads-keep-a-semaphore](bugs/threads-keep-a-semaphore.md) | A process's threads kept a POSIX semaphore from other nodes |
 | [three-copies-one-crash](bugs/three-copies-one-crash.md) | With three copies on three nodes, one crash stopped every call |

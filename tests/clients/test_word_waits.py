@@ -88,3 +88,31 @@ def test_a_static_programs_time_out_sees_a_signal_whose_wake_is_late(cluster, sa
 @pytest.mark.parametrize("jail", ["chroot", "filter"])
 def test_a_static_program_can_wait_in_a_jail(cluster, tmp_path, jail):
     assert cluster.run(0, [WAITERS[1], jail], cwd=tmp_path).stdout == "0\n"
+
+
+POSTER = """#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <pthread.h>
+#include <semaphore.h>
+#include <sys/prctl.h>
+#include <sys/shm.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+void* take(void* semaphore) { for (;;) sem_wait(semaphore); }
+int main(int argc, char** argv) {
+  sem_t* semaphore = shmat(shmget(IPC_PRIVATE, sizeof(sem_t), 0600), 0, 0);
+  sem_init(semaphore, 1, 0);
+  pthread_create(&(pthread_t){0}, 0, take, semaphore);
+  struct sock_filter code[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_futex, 2, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_clock_nanosleep, 1, 0), BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_exit_group, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS)};
+  if (*argv[1] == 'c' ? chroot(".") : prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){6, code})) return 1;
+  for (int i = 0; i < 10; ++i) usleep(60000), sem_post(semaphore);
+  _exit(0);
+}"""
+
+
+@pytest.mark.parametrize("jail", ["chroot", "filter"])
+def test_a_dynamic_program_can_keep_posting_in_a_jail(cluster, tmp_path, jail):
+    run_checked(["gcc", "-x", "c", "-", "-o", tmp_path / "user"], input=POSTER)
+    assert cluster.run(0, [tmp_path / "user", jail], cwd=tmp_path, check=False).returncode == 0

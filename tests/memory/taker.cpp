@@ -1,11 +1,14 @@
 // Takes turns at a lock, and sleeps while it holds it. Ends once the lock has passed between nodes often
-// enough. Usage: memory_taker set-up, or memory_taker mutex|spin|ring|global|threads|semaphore|eager NODE
+// enough. Usage: memory_taker set-up, or memory_taker
+// mutex|spin|ring|global|threads|semaphore|eager|greedy-mutex|greedy-semaphore NODE
 
 #include <pthread.h>
 #include <semaphore.h>
+#include <sys/mman.h>
 #include <sys/shm.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <string>
@@ -26,10 +29,13 @@ struct Shared {
   int turns;
   int turns_in_order;
   std::array<int, kRivals> last_turns;
+  std::array<int, 3> visits;
+  alignas(4096) std::array<std::array<char, 2 << 20>, 20> scratch;
 };
 
 constexpr int kEnoughCrossings = 20;
 constexpr int kEnoughInOrder = 60;
+constexpr int kEnoughVisits = 10;
 
 // Returns whether another turn is needed.
 bool take_turn(Shared& shared, int node, useconds_t length) {
@@ -62,6 +68,21 @@ void use_mutex_without_a_pause(Shared& shared, int node) {
   for (bool again = true; again; pthread_mutex_unlock(&shared.mutex)) {
     pthread_mutex_lock(&shared.mutex);
     again = take_turn(shared, node, 200);
+  }
+}
+
+// Each turn faults at many places and then beside the lock, so the agent cannot tell which word is one. Ends
+// once the lock has come to each of three nodes often enough.
+template <class Lock>
+void use_greedily(Shared& shared, int node, Lock* lock, int (*take)(Lock*), int (*give)(Lock*)) {
+  for (bool again = true; again; give(lock)) {
+    take(lock);
+    if (shared.last_node != node) ++shared.visits.at(node);
+    take_turn(shared, node, 20'000);
+    madvise(shared.scratch.data(), sizeof(shared.scratch), MADV_DONTNEED);
+    for (auto& extent : shared.scratch) extent.at(node * size_t{4096}) = 1;
+    shared.ring[0] = node;
+    again = std::ranges::min(shared.visits) < kEnoughVisits;
   }
 }
 
@@ -112,6 +133,12 @@ int main(int /*count*/, char** arguments) {
   if (mode == "global") {
     global = shared;
     use_spin_lock_in_order(node);
+    return 0;
+  }
+  if (mode.starts_with("greedy")) {
+    if (mode == "greedy-mutex")
+      use_greedily(*shared, node, &shared->mutex, pthread_mutex_lock, pthread_mutex_unlock);
+    if (mode == "greedy-semaphore") use_greedily(*shared, node, &shared->semaphore, sem_wait, sem_post);
     return 0;
   }
   if (mode == "eager") {

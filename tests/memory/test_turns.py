@@ -27,6 +27,11 @@ def test_a_semaphore_reaches_sleepers_past_a_processs_threads(cluster):
     take_turns(cluster, "semaphore", [0, 1], patience=60)
 
 
+@pytest.mark.parametrize("lock, workers", [("greedy-mutex", 2), ("greedy-semaphore", 1)])
+def test_a_lock_whose_unlock_does_not_fault_reaches_each_of_three_nodes(cluster, lock, workers):
+    take_turns(cluster, lock, [0, 1, 2] * workers, patience=300)
+
+
 def test_a_spin_lock_that_is_taken_again_at_once_reaches_spinners(cluster):
     take_turns(cluster, "spin", [0, 1])
 

@@ -168,9 +168,10 @@ std::optional<size_t> take_padding(Outline& outline, size_t offset) {
   return outline.paddings.extract(found).value();
 }
 
-bool may_wait(const Values& values) {
+bool may_wait_or_wake(const Values& values) {
   const uint32_t operation = values[kArgumentRegisters[1]].value_or(FUTEX_WAIT) & ~FUTEX_CLOCK_REALTIME;
-  return values[kNumberRegister] == SYS_futex && (operation == FUTEX_WAIT || operation == FUTEX_WAIT_BITSET);
+  return values[kNumberRegister] == SYS_futex &&
+         (operation == FUTEX_WAIT || operation == FUTEX_WAIT_BITSET || operation == FUTEX_WAKE);
 }
 
 // Whether it does the same at another address, and goes on to the next.
@@ -221,7 +222,7 @@ std::vector<WaitSite> find_waits_in_function(std::string_view code, bool has_one
       values = {};
       straight = offset;
     }
-    if (instruction.decoded.mnemonic == ZYDIS_MNEMONIC_SYSCALL && may_wait(values)) {
+    if (instruction.decoded.mnemonic == ZYDIS_MNEMONIC_SYSCALL && may_wait_or_wake(values)) {
       if (roomy && *roomy >= straight) {
         sites.push_back({*roomy, offset});
       } else if (const std::optional<size_t> padding = take_padding(outline, offset)) {

@@ -21,7 +21,7 @@ size_t find_system_call_code(std::string_view code, size_t from);
 // `code` starts at a function's start. Data may follow the function.
 std::optional<size_t> find_call_in_function(std::string_view code, Sought sought = Sought::SegmentCalls);
 
-// A futex call that may be a shared wait, and a way to lead it elsewhere. All are offsets.
+// A futex call that may be a shared wait or wake, and a way to lead it elsewhere. All are offsets.
 struct WaitSite {
   size_t from = 0;  // the instruction to replace by a jump; those from there to the call can run anywhere
   size_t call = 0;

@@ -52,6 +52,7 @@ constexpr Route kFromAnywhere[] = {
     {shim::kFollowCall},
     {shim::kOutsideIdCall},
     {SYS_rt_sigaction, {{3, kAll, shim::kQuestionSize}}},
+    {SYS_futex, {{2, kAll, shim::kQuestionSize}, {1, kAll, FUTEX_WAKE_PRIVATE}}},
 };
 
 constexpr Route kFromExecutables[] = {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <linux/audit.h>
+#include <linux/futex.h>
 #include <linux/seccomp.h>
 #include <poll.h>
 #include <sched.h>
@@ -135,6 +136,8 @@ void Tracer::on_notification() {
   } else if (data.nr == SYS_rt_sigaction) {
     answer(notice, timed_process(thread, static_cast<int>(data.args[1]))
                        .value_or(-EINVAL));  // see shim/runtime/questions.h
+  } else if (data.nr == SYS_futex && static_cast<int>(data.args[1]) == FUTEX_WAKE_PRIVATE) {
+    answer(notice, warden::has_own_filter(thread) ? 0 : 1);  // the same
   } else if (data.nr == shim::kOutsideIdCall) {
     answer(notice, outside_id(thread, static_cast<shim::Circle>(data.args[0]), data.args[1]));
   } else if (data.nr == SYS_getppid && data.args[0] == shim::kAskForOutsideParent) {

@@ -7,7 +7,7 @@
 
 namespace keyspan::tracer {
 
-// Leads the shared libc's futex waits to the shim, which makes those in segments on a view. The filter cannot
+// Leads the shared libc's futex waits and wakes to the shim; see shim/locks/futexes.h. The filter cannot
 // report them, since every pthread_join of every program would then wait for the tracer.
 //
 // `room` is shim::keyspan_wait_detours in the process whose memory this is. A second call does nothing.

@@ -16,7 +16,7 @@ namespace keyspan::pager {
 
 // Carries futex wake-ups between nodes.
 //
-// A FUTEX_WAKE reaches only its own kernel, and the shared libc's wakes are not intercepted. But a
+// A FUTEX_WAKE reaches only its own kernel, and few of the shared libc's are passed on. But a
 // waker changes the word first, and for that its node must take the page from this one. So after losing pages
 // this node looks for threads that sleep on a word in a segment, keeps a read copy of each such page, and
 // wakes them when the word is no longer what they expect. Idle sleepers on many nodes share the page, and

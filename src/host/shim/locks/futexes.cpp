@@ -3,13 +3,26 @@
 #include <algorithm>
 #include <ctime>
 
+#include "shim/locks/turns.h"
 #include "shim/memory/segment_door.h"
 #include "shim/memory/segment_link.h"
 #include "shim/runtime/agent.h"
 #include "shim/runtime/own_memory.h"
+#include "shim/runtime/process_lock.h"
+#include "shim/runtime/questions.h"
+#include "shim/signals/signals_blocked.h"
 
 namespace keyspan::shim {
 namespace {
+
+constinit thread_local Turns turns;
+
+// libc reads this clock without a system call, which a sandbox might forbid.
+int64_t coarse_nanoseconds() {
+  timespec now{};
+  clock_gettime(CLOCK_MONOTONIC_COARSE, &now);
+  return now.tv_sec * 1'000'000'000 + now.tv_nsec;
+}
 
 bool is_in_segment(uintptr_t word) { return touches_segment(word, sizeof(uint32_t)); }
 
@@ -50,17 +63,44 @@ long call_on_view(uintptr_t word, long operation, long value, long timeout, long
   return raw(SYS_futex, word, operation, value, timeout, 0, bits);
 }
 
-// This node's sleepers go first.
+// Without a descriptor to ask with, or in a chroot, sleepers elsewhere still wake if the word has changed.
+long wake_elsewhere(uintptr_t word, long count, uint32_t bits) {
+  PagerLink link;
+  if (!link.can_connect()) return 0;
+  return std::max(0L, link.ask({.verb = pager::Verb::Wake,
+                                .flags = static_cast<int32_t>(bits),
+                                .address = word,
+                                .length = static_cast<uint64_t>(count)}));
+}
+
+// See turns.h. Returns how many threads woke.
+long offer_turn(uintptr_t word, uint32_t bits) {
+  constexpr int kTimeToTake = 3;  // as a multiple of the time that the wake took
+  constexpr int64_t kLongestPause = 200'000'000;
+  if (!turns.is_due(coarse_nanoseconds())) return 0;
+  turns.rest(coarse_nanoseconds(), 0);
+  if (has_own_filter()) return 0;
+  const SignalsBlocked blocked{SignalsBlocked::OnlyHandled()};
+  const auto value = [&] {
+    uint32_t now = 0;
+    return OwnMemory().read(word, &now, sizeof(now)) ? std::optional(now) : std::nullopt;
+  };
+  const std::optional<uint32_t> free = value();
+  const int64_t start = monotonic_nanoseconds();
+  const long woken = wake_elsewhere(word, 1, bits);
+  const int64_t asked = monotonic_nanoseconds();
+  const int64_t end = asked + std::min(kTimeToTake * (asked - start), kLongestPause);
+  while (monotonic_nanoseconds() < end && woken > 0 && value() == free) pause_briefly();
+  turns.rest(coarse_nanoseconds(), monotonic_nanoseconds() - start);
+  return woken;
+}
+
+// This node's sleepers usually go first.
 long wake(uintptr_t word, int count, uint32_t bits) {
   count = std::max(count, 1);  // as Linux does
+  if (count == 1 && bits != 0 && word % sizeof(uint32_t) == 0 && offer_turn(word, bits) > 0) return 1;
   const long here = call_on_view(word, FUTEX_WAKE_BITSET, count, 0, bits);
-  if (failed(here) || here == count) return here;
-  const long elsewhere = PagerLink().ask({.verb = pager::Verb::Wake,
-                                          .flags = static_cast<int32_t>(bits),
-                                          .address = word,
-                                          .length = static_cast<uint64_t>(count - here)});
-  // Without a descriptor to ask with, sleepers elsewhere still wake if the word has changed.
-  return here + std::max(elsewhere, 0L);
+  return failed(here) || here == count ? here : here + wake_elsewhere(word, count - here, bits);
 }
 
 }  // namespace
@@ -68,13 +108,24 @@ long wake(uintptr_t word, int count, uint32_t bits) {
 std::optional<long> segment_futex_wait(const programs::SystemCall& call) {
   const auto& [word, operation, expected, timeout, unused, bits] = call.arguments;
   if (!is_plain_wait(call) || !is_in_segment(word)) return std::nullopt;
+  const int64_t start = coarse_nanoseconds();
   const long result = call_on_view(word, operation, expected, timeout, bits);
+  turns.on_sleep(coarse_nanoseconds() - start);
   if (result != -ETIMEDOUT) return result;
   // Another node's wake-up may still be on its way. A wait that is over at once compares the word again.
   const timespec past{};
   const long again = call_on_view(word, FUTEX_WAIT_BITSET, expected, reinterpret_cast<long>(&past),
                                   static_cast<int>(operation) == FUTEX_WAIT ? FUTEX_BITSET_MATCH_ANY : bits);
   return again == 0 || again == -EAGAIN ? 0 : result;
+}
+
+long libc_futex(const programs::SystemCall& call) {
+  if (const std::optional<long> result = segment_futex_wait(call)) return *result;
+  const auto& [word, operation, count, d, e, f] = call.arguments;
+  if (call.number == SYS_futex && static_cast<int>(operation) == FUTEX_WAKE && static_cast<int>(count) == 1 &&
+      is_in_segment(word))
+    offer_turn(word, FUTEX_BITSET_MATCH_ANY);
+  return raw(call.number, word, operation, count, d, e, f);
 }
 
 std::optional<long> segment_futex(const programs::SystemCall& call) {

@@ -45,4 +45,7 @@ std::optional<long> segment_futex(const programs::SystemCall& call);
 // The same for a wait that segment_futex() has left. It makes only futex calls, so any sandbox allows it.
 std::optional<long> segment_futex_wait(const programs::SystemCall& call);
 
+// Makes one of the shared libc's own calls; see libc_waits.h.
+long libc_futex(const programs::SystemCall& call);
+
 }  // namespace keyspan::shim

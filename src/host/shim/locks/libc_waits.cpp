@@ -1,9 +1,8 @@
 #include "shim/locks/libc_waits.h"
 
 #include "shim/locks/futexes.h"
-#include "shim/runtime/kernel.h"
 
-static_assert(keyspan::shim::kDetourRoom == 3072);
+static_assert(keyspan::shim::kDetourRoom == 6144);
 
 // It keeps what a system call keeps: the red zone, and every register but rax, rcx and r11. To an unwinder it
 // looks like a call from libc, so a waiting thread can be cancelled.
@@ -12,7 +11,7 @@ asm(R"(
   .globl keyspan_wait_detours
   .hidden keyspan_wait_detours
 keyspan_wait_detours:
-  .skip 3072, 0xcc
+  .skip 6144, 0xcc
 keyspan_libc_futex:
   .cfi_startproc
   .cfi_def_cfa_offset 0
@@ -62,9 +61,7 @@ keyspan_libc_futex:
 namespace keyspan::shim {
 
 extern "C" [[gnu::used]] long keyspan_make_libc_futex(const programs::SystemCall& call) {
-  if (const std::optional<long> result = segment_futex_wait(call)) return *result;
-  const auto& [a, b, c, d, e, f] = call.arguments;
-  return raw(call.number, a, b, c, d, e, f);
+  return libc_futex(call);
 }
 
 }  // namespace keyspan::shim

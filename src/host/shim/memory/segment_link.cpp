@@ -22,6 +22,12 @@ long PagerLink::guard() {
   return error;
 }
 
+bool PagerLink::can_connect() {
+  if (!borrowed_) borrowed_.emplace();
+  if (socket_ < 0) socket_ = try_to_connect(pager::kSocketName);
+  return socket_ >= 0;
+}
+
 long PagerLink::ask(pager::Request request, int send, int* received) {
   if (is_guarded()) request.token = token();
   request.tid = static_cast<int32_t>(raw(SYS_gettid));

@@ -28,6 +28,9 @@ class PagerLink {
     return raw(number, arguments...);
   }
 
+  // For a request that can be done without, since ask() ends a program that cannot reach the agent.
+  bool can_connect();
+
  private:
   void hang_up();
 
