@@ -47,6 +47,8 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [Creation allowances](decisions/creation-allowances.md)
 - [Key spaces](decisions/key-spaces.md)
 - [How a thread sleeps in a call](decisions/sleeping-in-a-call.md)
+- [Letting the kernel hold each caller](decisions/held-calls.md)
+- [A threaded program's `semop` slept on after a brief stop](bugs/brief-stop-gives-no-eintr.md)
 - [A crowd at one object](decisions/crowds.md)
 - [A segment's statistics](decisions/segment-statistics.md)
 - [Named POSIX semaphores](decisions/named-semaphores.md)

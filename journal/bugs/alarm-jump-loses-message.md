@@ -22,4 +22,4 @@ and that call does not sleep. A note in the tracer would not do: after a `longjm
 The last test in `tests/clients/test_inline_ends.py` shows it.
 
 ## What is left
-A `semop` that finds its units as it arrives takes them.
+A `semop` that finds its units as it arrives takes them. With [held calls](../decisions/held-calls.md) the handler cannot be seen to run before that, so it is as if the signal had come as the call returned.

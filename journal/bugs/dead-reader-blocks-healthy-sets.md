@@ -12,3 +12,5 @@
 
 **Why it stays.** A call that left during the cut may yet land, and its node cannot call it back. If the undo passed it, the lock's next holder could see the call take effect after its caller's death. Only a `semop` that its node knew to be asleep
 could be left behind, as a receive is. Homes do not report that, and it would cost a packet for every sleep. It was not built.
+
+**Since then,** [held calls](../decisions/held-calls.md) have ended `dead-caller-holds-undo`. A process's end now begins only after its call, so nobody else waits for that call.

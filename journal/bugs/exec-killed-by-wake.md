@@ -1,5 +1,7 @@
 # Keyspan's wake signal killed a program that a second thread had just executed
 
+**The wake signal is deleted,** and this fix with it: see [held calls](../decisions/held-calls.md).
+
 **Found by** the model tester `t3-clients`.
 
 **How it showed.** One thread called `exec` while the first made the process's first System V call. The new program died of signal 33, with no message: 5% of such execs when static, 0.5% when dynamic.

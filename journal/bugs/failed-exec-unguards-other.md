@@ -1,5 +1,7 @@
 # One thread's failed `exec` let the wake signal kill another's new program
 
+**The wake signal is deleted,** and this fix with it: see [held calls](../decisions/held-calls.md).
+
 Found by the model tester `b5-clients`. In a tight race of two execs beside a first thread in a call, 4 to 18% of the new programs died of signal 33.
 
 **Cause.** The agent kept one flag for a process's [announced execs](exec-killed-by-wake.md), which the failure cleared.

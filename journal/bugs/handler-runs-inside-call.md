@@ -28,7 +28,7 @@ So a handler that is set among threads gets a guard (shim/signals/handlers.cpp).
 it pending. `sigaction` and its kin show only the program's handlers. In a visit the tracer does the same. The cases `fickle` and `once` failed before.
 
 It costs a few instructions for each handled signal of a threaded program. A handler goes unguarded if a dynamic program sets it by a raw system call, or if it
-has already had 64 others. That is what is left of `handler-runs-inside-call`; the case `raw` is expected to fail.
+has already had 64 others.
 
 Rejected: `sigaction` could wait for the calls under way, but a sleeper looks at its mask only once a second. A sleeper could block everything, but two ignored
 signals at once would then give another thread EINTR.
@@ -40,3 +40,7 @@ They now begin after it, and 300 runs passed.
 ## The guard still interrupted questions to the tracer
 Found by the model tester `b-clients`. EINTR from a first `shmat`'s inspection was taken for a missing tracer, so inline calls went unseen. Such questions are now asked again.
 `test_a_handler_that_is_set_during_an_inspection_does_not_end_it` shows it.
+
+## The third fix
+With [held calls](../decisions/held-calls.md) the kernel runs no handler during a call, however it was set, and one that runs just before may use the slot. The case `raw` now passes.
+The guards remain for `shmat`, `shmdt` and a thread's first call, where an unguarded handler can still run.

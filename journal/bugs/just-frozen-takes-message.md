@@ -1,5 +1,7 @@
 # A thread that had only just been frozen took a message
 
+**This fix is deleted.** It is not needed with [held calls](../decisions/held-calls.md).
+
 **Found by** us, as what [frozen-receiver](frozen-receiver.md) left. Beside a busy process on its core, about one freeze in ninety showed it.
 
 **Cause.** A frozen thread is known by where it waits, which the kernel hides until the thread has left its run queue.

@@ -10,3 +10,5 @@ With no fault, two processes that died while signalling each other stopped their
 **Why it stays.** A silent node may be alive, and may still get the signal. Without the wait, that signal could kill the lock's next holder on behalf of a process that everyone had seen die.
 
 **Test.** None of its own. It is the same wait as `dead-caller-holds-undo`.
+
+**Since then,** [held calls](../decisions/held-calls.md) have ended `dead-caller-holds-undo`. A process's end now begins only after its call, so nobody else waits for that call.

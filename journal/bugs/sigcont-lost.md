@@ -1,5 +1,7 @@
 # SIGTSTP and then SIGCONT left a sleeper stopped
 
+**This fix is deleted.** It is not needed with [held calls](../decisions/held-calls.md).
+
 Found by the model tester `clients`, in 10 of 282 rounds. The shim took SIGTSTP with `sigtimedwait`, told the agent, and sent it to itself again. A
 SIGCONT in between found no stop to cancel.
 

@@ -1,5 +1,7 @@
 # A thread that cgroup v1 had frozen took messages and locks
 
+**This fix is deleted.** It is not needed with [held calls](../decisions/held-calls.md).
+
 **Found by** us. We took it for a brief race that [just-frozen-takes-message](just-frozen-takes-message.md) had left, but the v1 freezer had never been run. It failed every time.
 
 **Cause.** From Linux 6.1 that freezer leaves a thread in `sigtimedwait` where it is, and only its state turns to D. The probe looked for the freezer's own functions.

@@ -1,6 +1,6 @@
 # A thread in a System V call takes a signal that is due in the first thread
 
-Found by the model tester `t3-clients`, and still open. A server's first thread slept in `sigsuspend` while workers passed messages. One time in eight a worker ran the SIGTERM handler, and the server never ended.
+Found by the model tester `t3-clients`. A server's first thread slept in `sigsuspend` while workers passed messages. One time in eight a worker ran the SIGTERM handler, and the server never ended.
 POSIX allows that, but Linux wakes the first thread and leaves the signal to it.
 
 **Cause.** A signal for the process waits in one queue until the woken thread runs. Any thread that unblocks it meanwhile takes it, and each call does that: as it sleeps, and as it ends.
@@ -10,4 +10,7 @@ can come between the look and the step, and no system call unblocks without taki
 
 Handing a signal back needs a guard on every handler, even one that was set before any thread. And Linux lets no thread send another a signal with its sender's details.
 
-A program avoids it by blocking those signals in its workers. `test_a_call_takes_no_signal_that_is_due_in_the_first_thread` is expected to fail.
+**Fix.** With [held calls](../decisions/held-calls.md), a call blocks nothing. `test_a_call_takes_no_signal_that_is_due_in_the_first_thread` now passes.
+
+**What is left,** as `attach-steals-mains-signal`. `shmat`, `shmdt` and a thread's first call take several steps, between which a handler must not run, so they still block signals. A program avoids it by blocking those
+signals in its workers. `test_an_attach_takes_no_signal_that_is_due_in_the_first_thread` is expected to fail.

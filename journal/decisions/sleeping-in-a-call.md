@@ -1,5 +1,7 @@
 # How a thread sleeps in a call
 
+**This mechanism is deleted.** [Held calls](held-calls.md) replace it.
+
 ## Problem
 A blocked call must end for a result or for a signal. A handler may run only after the home has said whether the
 call happened, because handlers longjmp and make calls. So the thread has to learn of a signal without running it.

@@ -38,7 +38,7 @@ def test_an_expelled_nodes_signal_is_dropped_at_the_heal(folder):
 
 @pytest.mark.parametrize("watch", [
     '"$@"; echo ended',
-    pytest.param('"$@" | { cat; echo ended; }', marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: dead-senders-signal-still-late")),
+    '"$@" | { cat; echo ended; }',
 ], ids=["wait", "pipe"])
 def test_the_end_of_a_sender_that_is_killed_in_a_short_cut_is_seen_after_its_signal(folder, watch):
     with configured(folder, 4, "lease_ms = 60000\n") as cluster:

@@ -15,6 +15,7 @@
 //   first     nor as its first
 //   late      a signal that gets its handler while a call sleeps interrupts that call
 //   first-thread  a signal for the process is left to the first thread, while another ends a call
+//   attach    the same, while another attaches a segment
 //   system    no handler runs inside a call, while another thread ignores its signal at times, as system does
 //   fickle    the same for SIGWINCH
 //   raw       the same, if the handler is set without libc
@@ -265,9 +266,11 @@ static _Thread_local volatile sig_atomic_t handled_here;
 static void note_thread(int signal) { handled_here = signal; }
 
 static atomic_int has_returned;
+static int attaches;
 
 static void* wait_once(void* unused) {
   semop(set, &(struct sembuf){0, -1, 0}, 1);
+  if (attaches) shmat(shmget(IPC_PRIVATE, 1, 0600), NULL, 0);
   has_returned = 1;
   return unused;
 }
@@ -373,7 +376,8 @@ int main(int argc, char** words) {
   if (strcmp(words[1], "inline") == 0) read_inline(0);
   if (strcmp(words[1], "first") == 0) read_inline(1);
   if (strcmp(words[1], "late") == 0) sleep_before_handler();
-  if (strcmp(words[1], "first-thread") == 0) signal_slow_first_thread();
+  attaches = strcmp(words[1], "attach") == 0;
+  if (strcmp(words[1], "first-thread") == 0 || attaches) signal_slow_first_thread();
   if (strcmp(words[1], "system") == 0) call_while_action_changes(SIGINT);
   bypasses_libc = strcmp(words[1], "raw") == 0;
   if (strcmp(words[1], "fickle") == 0 || bypasses_libc) call_while_action_changes(SIGWINCH);

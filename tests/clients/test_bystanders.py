@@ -2,12 +2,10 @@
 
 import contextlib
 import itertools
-import os
-import resource
-import time
+import signal
 
 import pytest
-from localcluster import LocalCluster, eventually
+from localcluster import LocalCluster
 from test_ends import Puppet
 
 NODE, FAR, NEAR = 0, (3, 4), 1
@@ -55,35 +53,15 @@ def test_an_end_whose_home_is_silent(leaves, tmp_path):
             if leaves == "a call":
                 victim.begin(f"semop({far}, (0, 5, UNDO))")
                 victim.await_call()
-            victim.kill()
-            witness.begin(question)
+                victim.signal(signal.SIGKILL)  # its end waits for the call
+            else:
+                victim.kill()
+                witness.begin(question)
             assert bystander(f"semop({near}, (0, 1, 0)), os.system('true')") == (0, 0)
+            if leaves != "a call":
+                other.begin(question)
+        if leaves == "a call":
+            assert victim.result() == "ended"
+            witness.begin(question)
             other.begin(question)
         assert (witness.result(), other.result()) == (undone, undone)
-
-
-def test_a_doorbell_that_fails_leaves_the_agent_marked_asleep(tmp_path):
-    """The agent is paused, so only a program can change the mark."""
-    with LocalCluster(1) as cluster:
-        starved = Puppet(cluster, NODE, tmp_path)
-        with open(f"/proc/{starved.host_pid}/maps") as maps:
-            bell = next(line.split()[0] for line in maps if "keyspan-bell" in line)
-        with open(f"/proc/{starved.host_pid}/map_files/{bell}", "rb", buffering=0) as shared:
-
-            def is_marked_asleep():
-                return os.pread(shared.fileno(), 4, 0) != bytes(4)
-
-            def pause_asleep():
-                cluster.drill("resume", NODE)
-                time.sleep(0.02)
-                cluster.drill("pause", NODE)
-                return is_marked_asleep()
-
-            resource.prlimit(starved.host_pid, resource.RLIMIT_NOFILE, (0, 0))
-            eventually(pause_asleep)
-            starved.begin("semctl(0x7fff0000, GETVAL)")
-            starved.await_call()
-            marked = is_marked_asleep()
-            cluster.drill("resume", NODE)
-        assert marked
-        assert starved.result() == "EINVAL"

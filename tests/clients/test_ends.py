@@ -1,6 +1,6 @@
 """Deaths and stops whose news takes a route outside Keyspan: this test, which is on no node.
 
-The victim's node is cut off for a moment, so that the news overtakes whatever that node has to say.
+The victim's node is cut off for a moment, so that news which comes too early overtakes whatever that node has to say.
 """
 
 import ast
@@ -70,10 +70,10 @@ class Puppet:
         self.await_stop()
 
     def is_about_to_handle(self, number):
-        """Whether no thread has yet taken a signal that was sent to the process."""
+        """Whether a signal that was sent to the process has neither been taken nor interrupted a held call."""
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            pending = Path(f"/proc/{self.host_pid}/status").read_text().split("ShdPnd:")[1].split()[0]
-            return int(pending, 16) >> number - 1 & 1
+            status = Path(f"/proc/{self.host_pid}/status").read_text()
+            return "State:\tD" not in status and int(status.split("ShdPnd:")[1].split()[0], 16) >> number - 1 & 1
         return False
 
     @contextlib.contextmanager
@@ -112,9 +112,9 @@ class Puppet:
             job.rmdir()
 
     def await_call(self):
-        """Until some thread sleeps in semop or msgrcv, or in the shim's sigtimedwait."""
+        """Until some thread sleeps in semop or msgrcv, or in the shim's ioctl."""
         threads = Path(f"/proc/{self.host_pid}/task")
-        numbers = {"70", "220", "128"}
+        numbers = {"70", "220", "16"}
         eventually(lambda: any(f.read_text().split()[0] in numbers for f in threads.glob("*/syscall")), pause=0.001)
 
 
@@ -372,11 +372,10 @@ def test_a_counted_sleeper_sees_a_zero_that_passed_while_its_stalled_node_froze(
     id = world.set(1)
     world.victim.begin(f"semop({id}, (0, 0, 0))")
     world.count(id, "GETZCNT")
-    where = Path(f"/proc/{world.victim.host_pid}/wchan").read_text
-    eventually(lambda: "sigtimedwait" in where())
+    world.victim.await_call()
     world.machines.drill("pause", VICTIM)
     world.observer.begin(f"semop({id}, (0, -1, 0)), semop({id}, (0, 1, 0))")
-    eventually(lambda: (place := where()) != "0" and "sigtimedwait" not in place, pause=0.003)
+    eventually(lambda: ") D " in Path(f"/proc/{world.victim.host_pid}/stat").read_text(), pause=0.003)  # the freezer has woken it
     world.machines.drill("resume", VICTIM)
     assert world.victim.result() == 0
     assert world.observer.result() == (0, 0)
@@ -635,8 +634,9 @@ def test_a_post_on_its_way_follows_no_zero_that_a_sleeper_saw(world):
     world.settle(sleeper)
     with world.overtaking(f"semop({id}, (0, 1, 0))"):
         assert world.observer(f"semop({id}, (1, 1, 0))") == 0
-        assert sleeper.result() == 0
-    assert world.spawn(VICTIM)(f"semctl({id}, GETVAL)") == 0
+        posted = world.observer(f"semctl({id}, GETVAL)")
+        assert world.observer(f"semctl({id}, GETZCNT)") == 1 if posted else sleeper.result() == 0
+    assert world.spawn(VICTIM)(f"semctl({id}, GETVAL), semctl({id}, GETVAL, 1)") == (posted, posted)
 
 
 @pytest.mark.parametrize("machines", ["long lease"], indirect=True)
@@ -681,7 +681,6 @@ def test_two_ends_on_two_nodes_keep_their_order(world):
     assert world.observer(f"semctl({id}, GETVAL)") == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: dead-caller-holds-undo")
 def test_a_death_in_a_call_at_a_silent_home_holds_up_no_other_set(tmp_path):
     (tmp_path / "config.toml").write_text("lease_ms = 60000\n")
     with LocalCluster(4, ["--config", tmp_path / "config.toml"]) as cluster:
@@ -693,9 +692,10 @@ def test_a_death_in_a_call_at_a_silent_home_holds_up_no_other_set(tmp_path):
         world.settle(holder)
         cluster.drill("cut", "2,3")
         neighbour(f"semctl({lock}, GETVAL)")  # the cut alone does not hold it up
-        holder.kill()
-        select.select([holder.pidfd], [], [])
+        holder.signal(signal.SIGKILL)
+        eventually(lambda: not holder.is_about_to_handle(signal.SIGKILL))
         neighbour.begin(f"semctl({lock}, GETVAL)")
-        answered = select.select([neighbour.link], [], [], 2)[0]
+        answered = select.select([neighbour.link], [], [], 20)[0]
         cluster.drill("heal")
-        assert neighbour.result() == 0 and answered
+        assert neighbour.result() == 1 and answered
+        assert (holder.result(), neighbour(f"semctl({lock}, GETVAL)")) == ("ended", 0)

@@ -39,22 +39,6 @@ def test_a_reader_outside_sees_no_state_s_during_calls_that_cannot_sleep(cluster
     assert not slept
 
 
-@known("brief-stop-gives-no-eintr")
-def test_a_stop_from_outside_interrupts_a_threaded_programs_semop(cluster):
-    set = int(cluster.run(0, ["perl", "-e", "print semget 0, 1, 0600"]).stdout)
-    script = f"""import ctypes, struct, threading, time
-threading.Thread(target=time.sleep, args=[60], daemon=True).start()
-print(ctypes.CDLL(None).semop({set}, struct.pack("Hhh", 0, -1, 0), 1))"""
-    with cluster.start(0, ["/usr/bin/python3", "-c", script], stdout=subprocess.PIPE) as sleeper:
-        cluster.run(0, ["perl", "-e", f"1 until semctl({set}, 0, 14, 0) == 1"])  # GETNCNT
-        pid = program_of(sleeper)
-        os.kill(pid, signal.SIGSTOP)
-        eventually(lambda: state(pid) == "T", pause=0)
-        os.kill(pid, signal.SIGCONT)
-        cluster.run(0, ["perl", "-e", f"semop {set}, pack 's3', 0, 1, 0"])
-        assert sleeper.stdout.readline() == "-1\n"
-
-
 @known("robust-mutex-stays-held")
 def test_an_unknown_libcs_robust_lock_shows_its_owners_death(cluster):
     segment = int(cluster.run(0, ["perl", "-e", "print shmget 0, 16, 0600"]).stdout)
@@ -96,11 +80,6 @@ def test_a_library_can_read_the_programs_status_stream_as_wide_characters(cluste
     assert cluster.run(0, [tmp_path / "user"], check=False).returncode == ord("N")
 
 
-@known("handler-runs-inside-call")
-def test_a_handler_that_a_raw_system_call_sets_never_runs_inside_a_call(cluster):
-    assert cluster.run(0, [CLIENTS / "sleeper", "raw"], check=False).stdout == ""
-
-
-@known("worker-steals-mains-signal")
-def test_a_call_takes_no_signal_that_is_due_in_the_first_thread(cluster):
-    assert cluster.run(0, [CLIENTS / "sleeper", "first-thread"], check=False).stdout == ""
+@known("attach-steals-mains-signal")
+def test_an_attach_takes_no_signal_that_is_due_in_the_first_thread(cluster):
+    assert cluster.run(0, [CLIENTS / "sleeper", "attach"], check=False).stdout == ""

@@ -92,7 +92,7 @@ SLEEPER = BIN.parent / "tests/clients/sleeper"
 CASES = ["ignored", "ftok", "profile", "clock", "alarm", "other", "continue", "order", "jump", "inline", "late", "system", "once"]
 
 
-@pytest.mark.parametrize("case", [*CASES, "fickle", "raw", "first-thread"])
+@pytest.mark.parametrize("case", [*CASES, "fickle", "raw", "first-thread", "attach"])
 def test_linux_passes_each_case(case):
     with BareKernel() as kernel:
         assert kernel.run(0, [SLEEPER, case]).stdout == ""
@@ -128,8 +128,28 @@ def test_a_handler_makes_no_contended_sem_open_fail(cluster):
     assert [(racer.stdout.read(), racer.wait()) for racer in racers] == [("", 0)] * 6
 
 
-def test_a_handler_that_is_set_during_a_call_never_runs_inside_it(cluster):
-    assert cluster.run(0, [SLEEPER, "fickle"]).stdout == ""
+@pytest.mark.parametrize("case", ["fickle", "raw"])
+def test_a_handler_that_is_set_during_a_call_never_runs_inside_it(cluster, case):
+    assert cluster.run(0, [SLEEPER, case]).stdout == ""
+
+
+def test_a_call_takes_no_signal_that_is_due_in_the_first_thread(cluster):
+    assert cluster.run(0, [SLEEPER, "first-thread"], check=False).stdout == ""
+
+
+def test_a_stop_from_outside_interrupts_a_threaded_programs_semop(cluster):
+    set = int(cluster.run(0, ["perl", "-e", "print semget 0, 1, 0600"]).stdout)
+    script = f"""import ctypes, struct, threading, time
+threading.Thread(target=time.sleep, args=[60], daemon=True).start()
+print(ctypes.CDLL(None).semop({set}, struct.pack("Hhh", 0, -1, 0), 1))"""
+    with cluster.start(0, ["/usr/bin/python3", "-c", script], stdout=subprocess.PIPE) as sleeper:
+        cluster.run(0, ["perl", "-e", f"1 until semctl({set}, 0, 14, 0) == 1"])  # GETNCNT
+        pid = program_of(sleeper)
+        os.kill(pid, signal.SIGSTOP)
+        eventually(lambda: state(pid) == "T", pause=0)
+        os.kill(pid, signal.SIGCONT)
+        cluster.run(0, ["perl", "-e", f"semop {set}, pack 's3', 0, 1, 0"])
+        assert sleeper.stdout.readline() == "-1\n"
 
 
 @pytest.mark.parametrize("threads", [[], ["threads"]], ids=["alone", "threads"])
@@ -152,19 +172,21 @@ def patient_node(tmp_path_factory):
 @pytest.mark.parametrize("linking", ["", "-static"])
 @pytest.mark.parametrize("call", ["shmat", "shmdt", "kill"])
 def test_a_signal_kills_a_program_that_waits_for_the_agent(patient_node, call, linking):
+    # Only SIGKILL takes a traced thread out of a call that its agent has not yet read.
+    number = signal.SIGKILL if linking and call != "shmdt" else signal.SIGTERM
     runner = patient_node.start(0, [f"{SLEEPER}{linking}", call], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     runner.stdout.readline()
     pid = program_of(runner)
     patient_node.drill("pause", 0)
     try:
         print(file=runner.stdin, flush=True)
-        waits = ("47", "128", "-1")  # recvmsg, sigtimedwait, and a page fault
+        waits = ("47", "16", "-1")  # recvmsg, ioctl, and a page fault
         eventually(lambda: Path(f"/proc/{pid}/syscall").read_text().split()[0] in waits, what="the call to wait")
-        os.kill(pid, signal.SIGTERM)
+        os.kill(pid, number)
         eventually(lambda: not Path(f"/proc/{pid}").exists(), patience=10, what="the program to end")
     finally:
         patient_node.drill("resume", 0)
-    assert runner.wait(60) == -signal.SIGTERM
+    assert runner.wait(60) == -number
 
 
 @pytest.mark.parametrize("linking", ["", "-static"])

@@ -86,7 +86,7 @@ def hold_connections(name, count):
 def hello(thread, connection=None):
     """Asks for a slot, and returns the errno."""
     with connection or connect("programs.sock") as peer:
-        peer.send(struct.pack("IiQ16x", 2, thread, 1))
+        peer.send(struct.pack("IiQ16x", 3, thread, 1))
         return struct.unpack_from("i", peer.recv(1024))[0]
 
 
@@ -273,14 +273,18 @@ def shred(pages):
 
 def flood_and_run(seconds):
     """Asks for costly work again and again, and never waits for an answer."""
-    pager = Pager().enter()
-    size, descriptor = pager.ask(ATTACH, id=c("shmget", 0, 1 << 40, 0o600))
-    address = kernel("mmap", 0, size, 0, mmap.MAP_SHARED, descriptor, 0)
-    assert pager.ask(MAPPED, address=address)[0] == 0
+    size = 1 << 40
+    address = c("shmat", c("shmget", 0, size, 0o600), 0, 0)
+    assert address > 0
     end = time.monotonic() + seconds
-    while time.monotonic() < end:
-        with connect("pager.sock") as peer, contextlib.suppress(ConnectionError):
-            peer.send(request(ZERO, address=address, length=size, token=pager.token))
+
+    def remove():
+        while time.monotonic() < end:
+            c("madvise", address, size, mmap.MADV_REMOVE)
+
+    for _ in range(32):
+        threading.Thread(target=remove, daemon=True).start()
+    time.sleep(seconds)
 
 
 def call_widely_at_once(count):

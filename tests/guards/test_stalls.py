@@ -21,7 +21,7 @@ PATIENCE_WITH_A_USER = 0.3
     [
         ("programs.sock", socket.SOCK_SEQPACKET, "[bytes(16), b'unread']"),
         ("pager.sock", socket.SOCK_SEQPACKET, "[request(GUARD), b'bad', b'unread']"),
-        ("programs.bell", socket.SOCK_DGRAM, "[b'ring']"),
+        ("programs.sock", socket.SOCK_SEQPACKET, "[b'log:line']"),
     ],
 )
 def test_descriptors_that_are_slow_to_close(site, name, kind, packets):
@@ -64,7 +64,7 @@ time.sleep(600)""")
         ("programs.sock", socket.SOCK_SEQPACKET, "None, bytes(32)"),
         ("pager.sock", socket.SOCK_SEQPACKET, "None, request(GUARD)"),
         ("pager.sock", socket.SOCK_SEQPACKET, "b'bad', b'unread'"),
-        ("programs.bell", socket.SOCK_DGRAM, "None, b'ring'"),
+        ("programs.sock", socket.SOCK_SEQPACKET, "None, b'log:line'"),
         ("users.sock", socket.SOCK_STREAM, "None, b'{}'"),
     ],
 )
@@ -77,8 +77,8 @@ def test_files_whose_last_close_never_returns(site, name, kind, packets):
     site.assert_unharmed()
 
 
-def test_a_stalled_ring_of_the_doorbell(site):
-    site.rogue("stall_a_write(connect('programs.bell', socket.SOCK_DGRAM).detach())")
+def test_a_stalled_write_to_the_door(site):
+    site.rogue("stall_a_write(connect('programs.sock').detach())")
     time.sleep(PAST_THE_LEASE)
     site.assert_unharmed()
 

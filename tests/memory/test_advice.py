@@ -12,7 +12,7 @@ from localcluster import BIN, LocalCluster, eventually
 from puppet import Puppet, host_pid
 
 MADV_GUARD_INSTALL = 102
-SYS_RECVMSG = 47
+SYS_IOCTL = 16
 
 
 def test_process_madvise_removes_pages_on_every_node(cluster):
@@ -36,12 +36,13 @@ def test_a_process_that_died_as_it_removed_a_page_wipes_no_later_store(tmp_path)
         with open(os.pidfd_open(pid)) as pidfd:
             cluster.drill("cut", 4)
             remover.tell("remove", 100)
-            eventually(lambda: Path(f"/proc/{pid}/syscall").read_text().startswith(f"{SYS_RECVMSG} "))
+            eventually(lambda: Path(f"/proc/{pid}/syscall").read_text().startswith(f"{SYS_IOCTL} "))
             cluster.ask_agent(4, "activity")  # by then it has read the request
             os.kill(pid, signal.SIGKILL)
+            assert not select.select([pidfd], [], [], 0.5)[0]
+            cluster.drill("heal")
             assert select.select([pidfd], [], [], 60)[0]
         assert writer.ask("store", 100, 42) == 42
-        cluster.drill("heal")
         assert neighbour.ask("load", 100) == 42  # its request follows the removal
         assert writer.ask("load", 100) == 42
 
@@ -55,7 +56,6 @@ def test_a_guard_region_is_refused(cluster, call):
     assert reader.ask("load", 100) == 5
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: killed-remove-is-torn")
 def test_a_removal_that_is_killed_zeroes_all_or_nothing(cluster):
     """A race, so the kill comes later in each round, until it finds the removal complete."""
     script = """$pages = 4096; $id = shmget 0, 4096 * $pages, 0600; $at = shmat $id, undef, 0; shmctl $id, 0, 0;

@@ -6,6 +6,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
+#include <optional>
 #include <variant>
 #include <vector>
 
@@ -33,15 +34,17 @@ struct Credentials {
   bool cap_sys_resource = false;
   bool may_lock_memory = true;       // RLIMIT_MEMLOCK is not zero
   KeySpaceId space = kDefaultSpace;  // no object of another exists for this caller
+  std::optional<uint32_t> fs_gid;    // if it is not `gid`; permissions then go by it
 
   auto operator<=>(const Credentials&) const = default;
 
   // Every call carries these, so the flags share a byte.
   template <class Archive>
   void save(Archive& out) const {
-    const uint8_t flags =
-        cap_ipc_owner | cap_ipc_lock << 1 | cap_sys_admin << 2 | cap_sys_resource << 3 | may_lock_memory << 4;
+    const uint8_t flags = cap_ipc_owner | cap_ipc_lock << 1 | cap_sys_admin << 2 | cap_sys_resource << 3 |
+                          may_lock_memory << 4 | fs_gid.has_value() << 5;
     out(uid, gid, groups, space, flags);
+    if (fs_gid) out(*fs_gid);
   }
   template <class Archive>
   void load(Archive& in) {
@@ -51,6 +54,7 @@ struct Credentials {
       *flag = (flags & 1) != 0;
       flags >>= 1;
     }
+    if ((flags & 1) != 0) in(fs_gid.emplace());
   }
 };
 

@@ -163,12 +163,16 @@ bool releases(const Request& request) {
          (control->command == SETVAL || (control->command == SETALL && !control->input.empty()));
 }
 
+// An agent's own calls have no thread.
 bool needs_live_thread(const Invoke& invoke) {
-  if (invoke.subject.tid == 0) return false;  // an agent's own
-  if (releases(invoke.request) || may_create(invoke.request) ||
-      std::holds_alternative<Operate>(invoke.request) || std::holds_alternative<Attach>(invoke.request))
+  return invoke.subject.tid != 0 && needs_live_thread(invoke.request);
+}
+
+bool needs_live_thread(const Request& request) {
+  if (releases(request) || may_create(request) || std::holds_alternative<Operate>(request) ||
+      std::holds_alternative<Attach>(request))
     return true;
-  const auto* control = std::get_if<Control>(&invoke.request);
+  const auto* control = std::get_if<Control>(&request);
   if (control == nullptr) return false;
   const int command = control->command;
   return command == IPC_SET || command == IPC_RMID ||

@@ -42,6 +42,7 @@ bool releases(const Request& request);
 // Whether it could make or change an object, and so must not take effect after its thread's end; see
 // RollCall.
 bool needs_live_thread(const Invoke& invoke);
+bool needs_live_thread(const Request& request);
 
 // Whether it leaves values, messages and counts of mappings as they are.
 bool only_reads(const Request& request);

@@ -1,6 +1,6 @@
 #pragma once
 
-// Moves a System V call between a program's memory and a Frame, with the checks that Linux makes before it
+// Moves a System V call from a program's memory to a Frame, with the checks that Linux makes before it
 // looks at any object, in Linux's order. Needs no C++ runtime.
 
 #include <sys/msg.h>
@@ -17,11 +17,10 @@
 
 namespace keyspan::programs {
 
-// A program's address space. Both methods return false where the kernel would give EFAULT.
+// A program's address space. The method returns false where the kernel would give EFAULT.
 template <class T>
 concept UserMemory = requires(T memory, uintptr_t address, void* local, size_t size) {
   { memory.read(address, local, size) } -> std::same_as<bool>;
-  { memory.write(address, local, size) } -> std::same_as<bool>;
 };
 
 struct SystemCall {
@@ -48,6 +47,19 @@ constexpr bool is_marshalled(long number) {
   }
 }
 
+constexpr bool may_sleep(const SystemCall& call) {
+  return call.number == SYS_semop || call.number == SYS_semtimedop || call.number == SYS_msgsnd ||
+         call.number == SYS_msgrcv;
+}
+
+// Where a result's data goes, and the most that there can be.
+struct Output {
+  uintptr_t address = 0;
+  size_t size = 0;
+};
+
+inline constexpr size_t kLargestStatus = 128;
+
 template <UserMemory Memory>
 class Marshal {
  public:
@@ -56,9 +68,11 @@ class Marshal {
       : call_(call), limits_(limits), memory_(memory), frame_(frame), data_(data) {}
 
   // Fills the frame and its data. Returns 0, or the -errno with which the call ends here.
-  long pack() {
+  //
+  // Only the set knows how many `values` SETALL must read. Given too few, it makes its checks and returns
+  // that.
+  long pack(size_t values = 0) {
     const long* argument = call_.arguments;
-    const Frame last = frame_;
     frame_ = Frame{.id = static_cast<int32_t>(argument[0])};
     switch (call_.number) {
       case SYS_semget:
@@ -70,8 +84,10 @@ class Marshal {
       case SYS_semctl:
         frame_.number = static_cast<int32_t>(argument[1]);
         frame_.value = static_cast<int32_t>(argument[3]);
-        if (static_cast<int32_t>(argument[2]) == SETALL) guess_values(last);
-        return control(Op::Semctl, argument[2], sizeof(semid_ds));
+        if (const long error = control(Op::Semctl, argument[2], sizeof(semid_ds))) return error;
+        return frame_.flags != SETALL || values == 0 || copy_in(buffer(), values * sizeof(uint16_t))
+                   ? 0
+                   : -EFAULT;
       case SYS_msgctl:
         return control(Op::Msgctl, argument[1], sizeof(msqid_ds));
       case SYS_shmctl:
@@ -89,15 +105,11 @@ class Marshal {
     }
   }
 
-  // Once the frame holds a result: returns the call's value or -errno, or kResubmit with the frame refilled.
-  long unpack() {
-    if (frame_.result < 0) return frame_.result;
-    if (frame_.op == Op::Semctl && frame_.flags == SETALL && frame_.result > 0) {
-      // The set has made its checks, and said how many values to read.
-      return copy_in(buffer(), frame_.result * sizeof(uint16_t)) ? kResubmit : -EFAULT;
-    }
-    if (frame_.length != 0 && !memory_.write(buffer(), data_, frame_.length)) return -EFAULT;
-    return frame_.result;
+  // Of a call that has been packed.
+  Output output() const {
+    if (frame_.op == Op::Msgrcv) return {buffer(), frame_.size + sizeof(long)};
+    if (may_sleep(frame_.op)) return {};
+    return {buffer(), frame_.op == Op::Semctl && frame_.flags == GETALL ? limits_.capacity : kLargestStatus};
   }
 
  private:
@@ -147,19 +159,11 @@ class Marshal {
     return memory_.read(message, data_, std::min<uint64_t>(capacity, limits_.msgmax)) ? 0 : -EFAULT;
   }
 
-  // Only the set knows how many values to read, but it has at least as many as a semget just asked for.
-  void guess_values(const Frame& last) {
-    if (last.op != Op::Semget || last.result != frame_.id) return;
-    frame_.op = Op::Semctl;
-    if (!copy_in(buffer(), last.size * sizeof(uint16_t))) frame_.length = 0;
-  }
-
   bool copy_in(uintptr_t address, size_t size) {
     frame_.length = size;
     return size <= limits_.capacity && memory_.read(address, data_, size);
   }
 
-  // Where a result's data goes.
   uintptr_t buffer() const {
     return call_.arguments[frame_.op == Op::Msgrcv ? 1 : frame_.op == Op::Semctl ? 3 : 2];
   }

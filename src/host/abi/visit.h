@@ -26,28 +26,24 @@ struct Visit {
   bool may_be_musls = false;    // see review_removal
   bool has_own_filter = false;  // known only at an exec
   bool lost_preload = false;    // the same; the loader erases it from a set-user-ID program's environment
-  siginfo_t signal{};           // a real-time signal that the shim took, and the tracer must deliver
 };
 
-// Linux has never implemented this call. Its arguments are whether the shim has a result, the result, the
-// number of Visit::signal, the address of a byte that is 0 until the process attaches a segment, and another
+// Linux has never implemented this call. Its arguments are whether the shim has a result, the result,
+// 0, the address of a byte that is 0 until the process attaches a segment, and another
 // environment for an exec, or 0. Without a result, the program's call goes on to the kernel.
 inline constexpr long kLeaveCall = SYS_tuxcall;
 
-// With this as its third argument, that call is a futex_waitv with no flags, and the visit goes on after it.
-// The thread sleeps under the program's mask, and a signal gives EINTR and stays pending.
-inline constexpr long kOnlyToSleep = -1;
-
-// The same for a futex call, whose third argument is added to this.
-inline constexpr long kOnlyToSleepInFutex = long{1} << 32;
+// With this as its third argument, that call is an ioctl whose own third comes fourth, and the visit goes on
+// after it. The thread sleeps under the program's mask. A signal stays pending, and a restart gives EINTR.
+// With a nonzero fifth, a process's only thread gets EAGAIN instead if a signal is pending already.
+inline constexpr long kOnlyToCall = -1;
 
 // The start of the resident shim's image. Offsets are from this header.
 struct ResidentHeader {
   uint32_t entry;
   uint32_t shortcut;
-  uint32_t first_thread;  // a ResidentThread
-  uint32_t code_size;     // in whole pages
-  uint32_t size;          // with the data that starts as zeros
+  uint32_t code_size;  // in whole pages; the word after them is the tracer's
+  uint32_t size;       // with the data that starts as zeros
 };
 
 // The resident shim's thread-local variables, which lie on each side of the thread pointer.

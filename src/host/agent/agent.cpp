@@ -204,6 +204,7 @@ void Agent::on_lease_extended(Time lease_end) {
 void Agent::on_expelled(const std::string& reason) {
   spdlog::error("expelled: {}", reason);
   kill_programs("the node was expelled: " + reason);
+  if (server_) server_->let_calls_go();
   incarnation_is_over_ = programs_gone_ || unserved_;
 }
 
@@ -217,6 +218,7 @@ void Agent::on_removed(const std::string& reason, bool drained) {
   if (drained) std::ofstream(run_dir_ / admin::kDrainedFile).flush();
   ending_ = ending_.value_or(drained ? Ending::Stopped : Ending::Removed);
   kill_programs("the node left the cluster: " + reason);
+  if (server_) server_->let_calls_go();
   removed_ = true;
   incarnation_is_over_ = programs_gone_ || unserved_;
   check_leaving_at_ = Time::min();

@@ -64,7 +64,9 @@ Rights rights_of(pid_t host_tid, const proc::Status& status) {
                           .cap_ipc_owner = has(CAP_IPC_OWNER),
                           .cap_ipc_lock = has(CAP_IPC_LOCK),
                           .cap_sys_admin = has(CAP_SYS_ADMIN),
-                          .cap_sys_resource = has(CAP_SYS_RESOURCE)},
+                          .cap_sys_resource = has(CAP_SYS_RESOURCE),
+                          .fs_gid = status.fs_gid != status.effective_gid ? std::optional(status.fs_gid)
+                                                                          : std::nullopt},
           .real_uid = status.real_uid,
           .cap_kill = has(CAP_KILL),
           .has_user_namespace = !counts};

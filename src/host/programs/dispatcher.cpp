@@ -1,12 +1,11 @@
 #include "programs/dispatcher.h"
 
 #include <sys/shm.h>
-#include <sys/syscall.h>
 
 #include <csignal>
 #include <cstring>
 
-#include "base/check.h"
+#include "abi/marshal.h"
 #include "os/pidfd.h"
 #include "programs/request.h"
 #include "programs/user_namespace.h"
@@ -18,33 +17,24 @@ namespace {
 constexpr Duration kLongestTimeout = 24h * 365 * 100;
 
 constexpr Duration kHoldStep = 200us;  // nothing rings when an shmat ends
-constexpr Duration kLongestTraceStop = 100ms;
-constexpr size_t kMostPasses = 4;
+constexpr Duration kLongestReturning = 5ms;
+constexpr size_t kMostOverflows = 4;
 
 bool exists(const Thread& thread) { return tgkill(thread.process.host_pid, thread.host_tid, 0) == 0; }
-
-// False if the thread is gone, or has too many signals pending.
-bool send_wake_signal(const Thread& thread) {
-  siginfo_t info{.si_signo = kWakeSignal, .si_code = SI_QUEUE};
-  info.si_value.sival_int = kWakeValue;
-  return syscall(SYS_rt_tgsigqueueinfo, thread.process.host_pid, thread.host_tid, kWakeSignal, &info) == 0;
-}
 
 }  // namespace
 
 Dispatcher::Dispatcher(os::EventLoop& loop, sysv::Caller& caller, Lives& lives, const Limits& limits,
-                       const std::filesystem::path& doorbell, int node_proc,
-                       std::function<bool()> greet_newcomers)
+                       int node_proc, std::function<bool()> greet_newcomers)
     : loop_(loop),
       clock_(loop.clock()),
       caller_(caller),
       lives_(lives),
       limits_(call_limits(limits)),
-      switchboard_(loop, doorbell),
+      call_file_(loop, *this),
       node_proc_(node_proc),
       greet_newcomers_(std::move(greet_newcomers)),
-      lookout_(clock_, lives, std::bind_front(&Dispatcher::examine_sleeper, this)),
-      truces_(clock_, caller) {
+      lookout_(clock_, lives, std::bind_front(&Dispatcher::examine_sleeper, this)) {
   caller_.set_lookout(&lookout_);
 }
 
@@ -62,12 +52,9 @@ void Dispatcher::dismiss(const Key& key) {
   Thread* thread = thread_table_.find(key);
   if (thread == nullptr) return;
   const sysv::CallId call = thread->call ? thread->call->id : 0;
+  if (thread->call && thread->call->ioctl) call_file_.abort(*thread->call->ioctl);
   forget_call(*thread);
-  for (auto& entry : batch_) {
-    if (entry.thread == thread) entry.thread = nullptr;
-  }
   precedence_.end(*thread);
-  truces_.end(thread->truce);
   thread_table_.remove(key);
   if (call != 0) caller_.withdraw(call);
 }
@@ -83,57 +70,37 @@ Thread* Dispatcher::sweep_one() {
   return nullptr;
 }
 
-void Dispatcher::sweep(size_t count) {
-  give_up_sleep_checks();
-  for (count = std::min(count, thread_table_.size()); count > 0; --count) {
-    if (Thread* thread = sweep_one()) look_for_stop(*thread);
+void Dispatcher::return_call_files() {
+  const Time limit = clock_.now() + kLongestReturning;
+  for (const auto& [key, thread] : thread_table_.threads()) {
+    const int32_t address = thread->slot->return_address.load();
+    if (address <= 0) continue;
+    if (call_file_.send_to(thread->payer, thread->process.pidfd.get(), address - 1))
+      thread->slot->return_address.store(0);
+    if (clock_.now() >= limit) return;
   }
 }
 
-// Sleepers keep their places through the node's own freeze, which may begin or end during the look.
-proc::Condition Dispatcher::condition_of(Thread& thread) const {
-  const bool was_frozen = is_node_frozen();
-  const proc::Condition condition = thread.probe.read();
-  const bool by_node = condition == proc::Condition::Frozen && (was_frozen || is_node_frozen());
-  return by_node ? proc::Condition::Asleep : condition;
+void Dispatcher::sweep(size_t count) {
+  return_call_files();
+  give_up_sleep_checks();
+  for (count = std::min(count, thread_table_.size()); count > 0; --count) {
+    if (Thread* thread = sweep_one()) review(*thread);
+  }
 }
 
-// Either fails a semop on Linux. A thread that a fault has frozen must not see that, however the news comes.
-bool Dispatcher::is_stop(proc::Condition condition) const {
-  return condition == proc::Condition::Stopped ||
-         (condition == proc::Condition::Frozen && clock_.now() >= frozen_until_);
-}
-
-// The kernel tells only a process's parent that it has stopped.
-void Dispatcher::look_for_stop(Thread& thread) {
-  if (!thread.call || thread.call->id == 0 || thread.call->interrupted) return;
-  const proc::Condition condition = condition_of(thread);
-  // A traced thread's stop looks like one of the many that last only a moment.
-  const bool traced = condition == proc::Condition::Traced;
-  const bool still_traced = std::exchange(thread.call->seen_traced, traced) && traced;
-  if (is_stop(condition) || (still_traced && !is_node_frozen())) withdraw(thread);
+void Dispatcher::on_call(const Ioctl& ioctl) {
+  arrivals_.push_back(ioctl);
+  has_new_arrivals_ = true;
 }
 
 bool Dispatcher::poll() {
-  if (loop_.polling()) {
-    switchboard_.set_polling(true);
-    rouse_claimants();
-  }
-  collect();
-  if (batch_.empty() && deadlines_.empty() && lookout_.idle() && truces_.empty()) return false;
-
-  // Whoever has seen a death, or a newcomer asleep, and has then called must come after it. So look for those
-  // after the calls.
-  if (!marked_.empty()) {
-    lives_.notice_deaths();
-    greet_newcomers_();
-  }
+  if (arrivals_.empty() && woken_.empty() && deadlines_.empty() && lookout_.idle()) return false;
   const Time now = clock_.now();
-  take_batch(now);
-
-  bool worked = !marked_.empty() || now >= lookout_.next_look() || now >= truces_.next_deadline();
+  bool worked = has_new_arrivals_ || !woken_.empty() || now >= lookout_.next_look();
+  take_arrivals(now);
+  review_woken();
   if (now >= lookout_.next_look()) lookout_.take_looks(now);
-  if (!truces_.empty()) follow_truces();
   while (!deadlines_.empty() && deadlines_.begin()->first <= now) {
     caller_.interrupt(deadlines_.extract(deadlines_.begin()).value().second, EAGAIN);
     worked = true;
@@ -141,87 +108,81 @@ bool Dispatcher::poll() {
   return worked;
 }
 
-// A pass can find a call and miss an earlier one, whose place it had passed. The next finds that.
-void Dispatcher::collect() {
-  marked_.clear();
-  for (size_t pass = 0, before = SIZE_MAX; pass < kMostPasses && marked_.size() != before; ++pass) {
-    before = marked_.size();
-    switchboard_.collect(marked_);
-  }
-  for (Thread* thread : marked_) {
-    const uint32_t submitted = thread->slot->submitted.load();
-    batch_.push_back(
-        {thread, submitted, thread->slot->began.load(std::memory_order_relaxed), loop_.turn_time()});
-  }
-}
-
-// Starts calls in the order in which they began.
-void Dispatcher::take_batch(Time now) {
-  std::ranges::sort(batch_, {}, &Submission::began);
-  for (const Submission& entry : batch_) {
-    if (entry.thread != nullptr) precedence_.note(*entry.thread, now);
-  }
-  for (Submission& entry : batch_) {
-    Thread* thread = entry.thread;
-    if (thread != nullptr && !thread->call && thread->taken != entry.submitted &&
-        thread->slot->submitted.load() == entry.submitted) {
-      if (precedence_.holds(*thread, entry.began, now) || awaits_tracer(entry, now)) continue;
-      thread->taken = entry.submitted;
-      start(*thread, now);
-    }
-    if (entry.thread != nullptr) attend(*entry.thread, now);
-    entry.thread = nullptr;
-  }
-  std::erase_if(batch_, [](const Submission& entry) { return entry.thread == nullptr; });
-  if (batch_.size() < 2) return;
-  // A thread that is marked again while it is held keeps one place.
-  std::ranges::sort(batch_, std::greater(),
-                    [](const Submission& entry) { return std::pair(entry.thread, entry.submitted); });
-  batch_.erase(std::ranges::unique(batch_, {}, &Submission::thread).begin(), batch_.end());
-}
-
-// Their results are a round trip away, which is about as long as it takes a thread to wake.
-void Dispatcher::rouse_claimants() {
-  for (const sysv::CallId call : claimed_) {
-    const auto found = calls_.find(call);
-    if (found == calls_.end() || !may_signal(*found->second)) continue;
-    const Thread& thread = *found->second;
-    Progress sleeping = Progress::Sleeping;
-    if (thread.slot->progress.compare_exchange_strong(sleeping, Progress::Polling) &&
-        !send_wake_signal(thread)) {
-      thread.slot->progress.store(Progress::Sleeping);
-    }
-  }
-  claimed_.clear();
-}
-
 Time Dispatcher::prepare_to_sleep() {
-  claimed_.clear();
-  const Time now = loop_.turn_time();
-  return std::min({switchboard_.prepare_to_sleep(now), batch_.empty() ? kNever : now + kHoldStep,
-                   deadlines_.empty() ? kNever : deadlines_.begin()->first, lookout_.next_look(),
-                   truces_.next_deadline()});
+  if (has_new_arrivals_ || !woken_.empty()) return Time::min();
+  return std::min({arrivals_.empty() ? kNever : loop_.turn_time() + kHoldStep,
+                   deadlines_.empty() ? kNever : deadlines_.begin()->first, lookout_.next_look()});
 }
 
-void Dispatcher::start(Thread& thread, Time now) {
+// More may arrive meanwhile. They wait for the next turn.
+void Dispatcher::take_arrivals(Time now) {
+  const size_t count = arrivals_.size();
+  // Whoever has seen a death, or a newcomer asleep, and has then called must come after it. So look for those
+  // after the calls.
+  if (std::exchange(has_new_arrivals_, false)) {
+    lives_.notice_deaths();
+    greet_newcomers_();
+  }
+  for (size_t i = 0; i < count; ++i) {
+    if (take(Ioctl(arrivals_[i]), now)) arrivals_[i] = {};
+  }
+  std::erase_if(arrivals_, [](const Ioctl& ioctl) { return ioctl.request == 0; });
+}
+
+bool Dispatcher::take(const Ioctl& ioctl, Time now) {
+  Thread* thread = thread_table_.find_by_host_tid(ioctl.thread);
+  if (thread == nullptr || !(thread->stamp.holds() || renew_rights(*thread))) {
+    call_file_.answer(ioctl, kNoSlot);
+  } else if (thread->slot->ticket.load() != ioctl.ticket) {
+    call_file_.answer(ioctl, kResubmit);
+  } else if (!rejoin(*thread, ioctl)) {
+    precedence_.note(*thread, now);
+    if (thread->call || precedence_.holds(*thread, thread->slot->began.load(), now)) return false;
+    start(*thread, ioctl, now);
+  }
+  return true;
+}
+
+// A held thread cannot change its credentials. False, once dismissed, if its id has gone to another.
+bool Dispatcher::renew_rights(Thread& thread) {
+  const std::optional<proc::Status> status = proc::status(thread.host_tid);
+  if (!status || status->host_pid != thread.process.host_pid || status->tid != thread.subject.tid ||
+      thread.process.memory.gone()) {
+    dismiss({thread.process.id, thread.host_tid});
+    return false;
+  }
+  Rights rights = rights_of(thread.host_tid, *status);
+  rights.stamp = CredentialStamp(thread.host_tid);
+  thread.set_rights(std::move(rights));
+  return true;
+}
+
+void Dispatcher::start(Thread& thread, const Ioctl& ioctl, Time now) {
   Frame frame;
   std::memcpy(&frame, &thread.slot->frame, sizeof(frame));
   std::atomic_signal_fence(std::memory_order_seq_cst);  // from here on, only the copy is read
   // Only now has it armed the exit bell, before which it may have no list at all.
   if (std::exchange(thread.is_new, false))
     thread.has_undo_list = proc::has_own_undo_list(thread.process.host_pid, thread.host_tid);
-  thread.call = Thread::Call{.serial = ++last_serial_, .op = frame.op, .start = now};
+  thread.call = Thread::Call{
+      .serial = ++last_serial_, .op = frame.op, .start = now, .ioctl = ioctl, .handled = frame.handled != 0};
+  if (ioctl.interrupted) note_interrupt(thread);
   if (names_object(frame.op)) {
     precedence_.end(thread);
     thread.slot->announce({});
   }
-  if (!thread.stamp.holds()) return finish(thread, kRenewSlot);
   switch (frame.op) {
-    case Op::Signalling:
-      return call_truce_for(thread, frame.id);
-    case Op::Signalled:
-      truces_.end(thread.truce);
+    case Op::Announce:
       return finish(thread, 0);
+    case Op::Detached:
+      return caller_.when_settled([done = finish_later(thread)] { done(0); });
+    case Op::Pager:
+      return ask_pager(thread);
+    case Op::Measure:
+    case Op::Fetch:
+      return give_overflow(thread, frame);
+    case Op::Signalled:
+      return settle_signalled(frame.id, &thread, [done = finish_later(thread)] { done(0); });
     case Op::Kill:
     case Op::Sigqueue:
     case Op::Mirror:
@@ -229,12 +190,8 @@ void Dispatcher::start(Thread& thread, Time now) {
       return send_signal(thread, frame);
     case Op::Asleep:
       return check_sleep(frame.id, [done = finish_later(thread)](bool asleep) { done(asleep ? 0 : EAGAIN); });
-    case Op::Stopped:
-      return notice_stop(frame.id, [done = finish_later(thread)] { done(0); });
     case Op::Exec:
       lives_.set_executing(thread.process, thread.host_tid, frame.number != 0);
-      if (frame.number != 0) return call_truce_for(thread, thread.process.pid);  // it ends the other threads
-      truces_.end(thread.truce);
       return finish(thread, 0);
     case Op::Device:
       return find_device(thread, frame);
@@ -259,27 +216,27 @@ void Dispatcher::find_device(Thread& thread, const Frame& frame) {
                finish_later(thread, user));
 }
 
-// A home takes each call that follows a claim for one whose thread ran after the offer.
-bool Dispatcher::is_stale(Thread& thread) const {
-  if (thread.slot->began.load(std::memory_order_relaxed) > last_claim_) return false;
-  const proc::Condition condition = condition_of(thread);
-  thread.was_held |= condition == proc::Condition::Traced;
-  return !proc::is_live(condition);
+void Dispatcher::ask_pager(Thread& thread) {
+  if (!ask_pager_) return finish(thread, -ENOSYS);
+  pager::Request request;
+  static_assert(sizeof(request) <= kLargestStatus);
+  std::memcpy(&request, thread.slot->data(), sizeof(request));
+  thread.call->inert = false;
+  ask_pager_(thread.subject.credentials.uid, request, finish_later(thread));
 }
 
-// Under strace a thread stops each time that it rings, so it would be stale for ever.
-bool Dispatcher::awaits_tracer(const Submission& entry, Time now) const {
-  return entry.thread->was_held && entry.began <= last_claim_ && now < entry.found + kLongestTraceStop &&
-         condition_of(*entry.thread) == proc::Condition::Traced;
+void Dispatcher::give_overflow(Thread& thread, const Frame& frame) {
+  const auto overflow = std::ranges::find(thread.overflows, frame.id, &Thread::Overflow::ticket);
+  if (overflow == thread.overflows.end()) return finish(thread, -EINVAL);
+  const Ioctl ioctl = *thread.call->ioctl;
+  forget_call(thread);
+  const sysv::Result& result = overflow->result;
+  if (frame.op == Op::Measure) return call_file_.answer(ioctl, Outcome{result.value, result.data.size()});
+  call_file_.answer(ioctl, 0, result.data.Subcord(frame.size, ioctl.room));
+  if (frame.size == 0) thread.overflows.erase(overflow);
 }
 
 void Dispatcher::forward(Thread& thread, const Frame& frame) {
-  if (truces_.bars(thread.process.id, thread.host_tid)) {
-    thread.call->barred = true;
-    barred_.emplace_back(thread.process.id, thread.host_tid);
-    return;
-  }
-  if (names_object(frame.op) && is_stale(thread)) return finish(thread, kResubmit);
   std::optional<sysv::Request> request = to_request(frame, {thread.slot->data(), limits_.capacity}, limits_);
   if (!request) return finish(thread, -EINVAL);
   if (thread.has_undo_list && sysv::uses_undo(*request)) {
@@ -300,12 +257,14 @@ void Dispatcher::forward(Thread& thread, const Frame& frame) {
   }
   call.target = sysv::target_of(*request);
   thread.uses_objects = true;
+  call.inert = !may_sleep(frame.op) && !sysv::needs_live_thread(*request);
   call.id = caller_.call(thread.subject, std::move(*request), *this);
   calls_[call.id] = &thread;
   if (frame.timeout >= 0) {
     call.deadline = call.start + std::min(Duration(frame.timeout), kLongestTimeout);
     deadlines_.emplace(call.deadline, call.id);
   }
+  if (call.handled) interrupt(thread, Disturbance::Handler);
 }
 
 Signal Dispatcher::signal_of(const Thread& thread, const Frame& frame) {
@@ -324,16 +283,9 @@ Signal Dispatcher::signal_of(const Thread& thread, const Frame& frame) {
 void Dispatcher::send_signal(Thread& thread, const Frame& frame) {
   if (!route_signal_) return finish(thread, -ESRCH);
   const Signal signal = signal_of(thread, frame);
-  std::function<void(int)> done = finish_later(thread);
-  if (signal.number != 0) {  // nobody is to see the sender's end first
-    caller_.begin_work(thread.process.undo);
-    done = [self = std::weak_ptr(self_), list = thread.process.undo, done](int error) {
-      done(error);
-      if (const auto dispatcher = self.lock()) (*dispatcher)->caller_.end_work(list);
-    };
-  }
+  thread.call->inert = signal.number == 0;
   // A signal can carry news of a death, like any call.
-  caller_.when_settled([route = route_signal_, signal, done] { route(signal, done); });
+  caller_.when_settled([route = route_signal_, signal, done = finish_later(thread)] { route(signal, done); });
 }
 
 std::function<void(int)> Dispatcher::finish_later(const Thread& thread, int64_t success) {
@@ -346,110 +298,17 @@ std::function<void(int)> Dispatcher::finish_later(const Thread& thread, int64_t 
   };
 }
 
-void Dispatcher::attend(Thread& thread, Time now) {
-  if (!thread.call || thread.slot->attention.load() == 0) return;
-  const uint32_t attention = thread.slot->attention.exchange(0);
-  thread.call->disturbed |=
-      (attention & kDisturbed) != 0 && now >= frozen_until_ && caller_.has_left(thread.call->id);
-  thread.call->handler_due |= (attention & kHandlerDue) != 0;
-  if ((attention & kSignalled) != 0 || thread.call->disturbed) interrupt(thread);
-}
-
-bool Dispatcher::examine_sleeper(sysv::CallId call, Time now, bool last_try) {
-  const auto found = calls_.find(call);
-  if (found == calls_.end()) return true;
-  Thread& thread = *found->second;
-  const proc::Condition condition = condition_of(thread);
-  attend(thread, now);
-  const bool held = condition == proc::Condition::Traced && last_try && !is_node_frozen();
-  if (is_stop(condition) || held || thread.call->disturbed) {
-    withdraw(thread);
-  } else if (condition == proc::Condition::Dying || condition == proc::Condition::Frozen ||
-             is_replaced(thread)) {
-    caller_.withdraw(thread.call->id);
-  } else {
-    return condition == proc::Condition::Asleep || last_try;
-  }
-  return true;
-}
-
-// For a thread that has stopped. A call that never sleeps goes on.
-void Dispatcher::withdraw(Thread& thread) {
-  const Op op = thread.call->op;
-  thread.call->interrupted = true;
-  if (op == Op::Semop || op == Op::Msgsnd || op == Op::Msgrcv) caller_.withdraw(thread.call->id);
-}
-
-// After an exec by another thread, the first thread's id names the new program.
-bool Dispatcher::is_replaced(Thread& thread) {
-  return thread.call->replaced = thread.host_tid == thread.process.host_pid && thread.process.memory.gone();
-}
-
-void Dispatcher::interrupt(Thread& thread) {
-  if (thread.call && thread.call->id != 0 && !std::exchange(thread.call->interrupted, true)) {
-    caller_.interrupt(thread.call->id, EINTR);
-  }
-}
-
-void Dispatcher::notice_stop(int32_t pid, std::function<void()> done) {
-  const std::shared_ptr<void> stop(nullptr, [self = std::weak_ptr(self_), done = std::move(done)](void*) {
-    if (!self.expired()) done();
-  });
-  const Process* process = lives_.find_by_pid(pid);
-  const auto status = process != nullptr ? proc::status(process->host_pid) : std::nullopt;
-  if (!status) return;
-  const bool pending = (status->pending_signals >> (SIGSTOP - 1) & 1) != 0;
-  for (const Key& key : thread_table_.threads_of(process->id)) {
-    Thread& thread = *thread_table_.find(key);
-    if (!thread.call || thread.call->id == 0 || thread.call->stop) continue;
-    // A traced thread's stop shows as a stop for its tracer.
-    if (!pending && !status->stopped && condition_of(thread) <= proc::Condition::Hidden) continue;
-    thread.call->stop = stop;
-    withdraw(thread);
-  }
-}
-
-bool Dispatcher::is_running(sysv::CallId call) {
-  const auto found = calls_.find(call);
-  if (found == calls_.end()) return false;
-  Thread& thread = *found->second;
-  const proc::Condition condition = condition_of(thread);
-  if (is_stop(condition)) thread.call->interrupted = true;
-  return !is_replaced(thread) && proc::is_live(condition);
-}
-
-bool Dispatcher::can_claim(sysv::CallId call) {
-  if (!is_running(call)) return false;
-  Thread& thread = *calls_.at(call);
-  // The offer may be younger than the signal, and the handler may jump past the result.
-  if (thread.call->handler_due || (thread.slot->attention.load() & kHandlerDue) != 0) {
-    thread.call->yields_to_handler = true;
-    return false;
-  }
-  claimed_.push_back(call);
-  last_claim_ = Intent::now(0).began;
-  return true;
-}
-
 void Dispatcher::on_result(sysv::CallId call, sysv::Result result) {
   const auto found = calls_.find(call);
   if (found == calls_.end()) return;
   Thread& thread = *found->second;
-  const Time now = clock_.now();
-  stats_[thread.subject.credentials.uid][static_cast<size_t>(thread.call->op)].add(now - thread.call->start);
+  stats_[thread.subject.credentials.uid][static_cast<size_t>(thread.call->op)].add(clock_.now() -
+                                                                                   thread.call->start);
   if (thread.call->maps_ids) result.data = with_own_ids(thread.host_tid, result.data);
-  if (result.created) thread.slot->frame.number = 1;
-  if (result.value == -EINTR && thread.call->yields_to_handler) {
-    result.value = kHandleFirst;
-  } else if (result.value == -EINTR && (!thread.call->interrupted || result.restarts)) {
-    // A debugger held the thread for a moment. Or it was stopped when its call was not asleep, which is as if
-    // it had been stopped just before the call.
-    result.value = kResubmit;
-    if (thread.call->deadline != kNever) {
-      thread.slot->frame.timeout = std::max(thread.call->deadline - now, 0ns).count();
-    }
-  }
-  finish(thread, result.value, result.data);
+  if (result.value == -EINTR) return end_interrupted(thread, !result.restarts);
+  if (thread.call->ioctl) return finish(thread, std::move(result));
+  thread.unclaimed = {thread.call->digest, std::move(result)};
+  forget_call(thread);
 }
 
 void Dispatcher::forget_call(Thread& thread) {
@@ -457,28 +316,23 @@ void Dispatcher::forget_call(Thread& thread) {
   if (waits_ != nullptr && thread.uses_objects) waits_->on_wait_end(wait_of(thread, false));
   calls_.erase(thread.call->id);
   if (thread.call->deadline != kNever) deadlines_.erase({thread.call->deadline, thread.call->id});
-  const std::shared_ptr<void> stop = std::move(thread.call->stop);  // may finish another thread's call
+  thread.slot->parked.store(thread.unclaimed ? 1 : 0, std::memory_order_relaxed);
+  const auto awaited = std::move(thread.call->awaited);  // may finish another thread's call
   thread.call.reset();
 }
 
-// The wake signal would kill a new program that has taken over the thread's id.
-bool Dispatcher::may_signal(const Thread& thread) const {
-  return !thread.call->replaced &&
-         (thread.host_tid != thread.process.host_pid || !lives_.is_later_thread_executing(thread.process));
-}
-
-void Dispatcher::finish(Thread& thread, int64_t value, const Bytes& data) {
-  const bool may_be_replaced = !may_signal(thread);
-  forget_call(thread);
-  Slot& slot = *thread.slot;
-  slot.frame.result = value;
-  if (value >= 0) {  // a failed call's data stays, for a restart
-    KS_CHECK(data.size() <= limits_.capacity);
-    slot.frame.length = data.size();
-    copy_out(data, slot.data());
+void Dispatcher::finish(Thread& thread, sysv::Result result) {
+  const Ioctl ioctl = *thread.call->ioctl;
+  const bool is_outcome = gives_outcome(thread.call->op) && result.value >= 0;
+  thread.slot->ticket.store(0, std::memory_order_relaxed);
+  if (!is_outcome && result.data.size() > ioctl.room) {
+    std::erase_if(thread.overflows, [&](const Thread::Overflow& old) { return old.ticket == ioctl.ticket; });
+    if (thread.overflows.size() == kMostOverflows) thread.overflows.erase(thread.overflows.begin());
+    thread.overflows.push_back({ioctl.ticket, std::exchange(result, {kOverflow})});
   }
-  if (slot.progress.exchange(Progress::Done) != Progress::Sleeping) return;
-  if (may_be_replaced || !send_wake_signal(thread)) slot.progress.store(Progress::DoneWithoutSignal);
+  forget_call(thread);
+  if (is_outcome) return call_file_.answer(ioctl, Outcome{result.value, result.created});
+  call_file_.answer(ioctl, result.value, std::move(result.data));
 }
 
 }  // namespace keyspan::programs

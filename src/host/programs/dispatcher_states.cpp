@@ -22,12 +22,6 @@ bool may_block(Slot& slot, Op op, const CallLimits& limits) {
       operations, [](const sembuf& one) { return one.sem_op <= 0 && (one.sem_flg & IPC_NOWAIT) == 0; });
 }
 
-bool is_calling(const Thread& thread) {
-  const Slot& slot = *thread.slot;
-  return slot.submitted.load() != thread.taken || slot.progress.load() != Progress::Polling ||
-         slot.intended_since.load() != 0;
-}
-
 }  // namespace
 
 void Dispatcher::check_sleep(int32_t tid, std::function<void(bool)> done) {
@@ -37,7 +31,12 @@ void Dispatcher::check_sleep(int32_t tid, std::function<void(bool)> done) {
     if (!greet_newcomers_()) break;
   }
   Thread* thread = thread_table_.find(tid);
-  if (thread == nullptr || !thread->call) return done(thread == nullptr || !is_calling(*thread));
+  if (thread == nullptr) return done(true);
+  if (!thread->call) {
+    call_file_.catch_up();
+    const auto is_its = [&](const Ioctl& ioctl) { return ioctl.thread == thread->host_tid; };
+    return done(thread->slot->intended_since.load() == 0 && std::ranges::none_of(arrivals_, is_its));
+  }
   const sysv::CallId call = thread->call->id;
   if (call == 0 || !may_block(*thread->slot, thread->call->op, limits_)) return done(false);
 

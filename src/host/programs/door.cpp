@@ -16,6 +16,8 @@ namespace {
 constexpr int kAcceptsPerTurn = 8;
 constexpr int kMostTurns = 16;  // so that a flood of connections cannot hold the loop
 
+constexpr size_t kLargestPacket = 512;
+
 }  // namespace
 
 Door::Door(os::EventLoop& loop, const std::filesystem::path& path, Greeter greeter)
@@ -91,9 +93,16 @@ void Door::dismiss(int socket) {
 
 // False if nothing has come yet.
 bool Door::try_to_greet(int socket) {
-  Hello hello;
-  const long size = os::receive_plain(socket, &hello, sizeof(hello));
+  std::array<char, kLargestPacket> packet{};
+  const long size = os::receive_plain(socket, packet.data(), packet.size() - 1);
   if (size == -EAGAIN) return false;
+  if (const std::string_view text = packet.data(); text.starts_with(kLogMark)) {
+    os::warn_sparingly(
+        fmt::format("from a program without standard error: {:?}", text.substr(strlen(kLogMark))));
+    return true;
+  }
+  Hello hello;
+  std::memcpy(static_cast<void*>(&hello), packet.data(), sizeof(hello));
   if (size != sizeof(hello) || hello.protocol != kSlotProtocol) {
     refuse(socket, EPROTO, "this program's libkeyspan.so does not match the agent; start the program again");
     return true;

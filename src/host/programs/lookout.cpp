@@ -8,8 +8,7 @@
 namespace keyspan::programs {
 namespace {
 
-// A thread that runs may be about to say that it was stopped, and a traced thread's stop looks like one of
-// the many that last only a moment. So a look waits for each to sleep.
+// For a parked call's thread to come back, or for the mappings to be counted.
 constexpr Duration kLongestLook = 100ms;
 constexpr Duration kLookAgain = 200us;
 
@@ -47,7 +46,7 @@ void Lookout::take_looks(Time now) {
   const bool counted =
       std::ranges::count(looks, sysv::Matter::Mappings, &Look::matter) == 0 || lives_.recount();
   for (Look& look : looks) {
-    std::erase_if(look.sleepers, [&](sysv::CallId call) { return examine_(call, now, now >= look.limit); });
+    std::erase_if(look.sleepers, [&](sysv::CallId call) { return examine_(call, now >= look.limit); });
     const bool early = look.matter == sysv::Matter::Mappings && !counted && now < look.limit;
     look.sleepers.empty() && !early ? look.done() : looks_.push_back(std::move(look));
   }

@@ -8,7 +8,7 @@ namespace keyspan::programs {
 class Lookout final : public sysv::Lookout {
  public:
   // Withdraws the call if its thread has ended or stopped. False if it is too soon to tell.
-  using Examine = std::function<bool(sysv::CallId, Time now, bool last_try)>;
+  using Examine = std::function<bool(sysv::CallId, bool last_try)>;
 
   Lookout(const Clock& clock, Lives& lives, Examine examine)
       : clock_(clock), lives_(lives), examine_(std::move(examine)) {}

@@ -76,31 +76,15 @@ TEST_F(MarshalTest, MsgsndChecksInTheKernelsOrder) {
 TEST_F(MarshalTest, SetallReadsAsManyValuesAsTheSetHas) {
   ASSERT_EQ(pack({SYS_semctl, {1, 0, SETALL, put(0, std::array<uint16_t, 3>{1, 2, 3})}}), 0);
   EXPECT_EQ(frame_.length, 0);
-  frame_.result = 3;
-  ASSERT_EQ(marshal_.unpack(), kResubmit);
+  ASSERT_EQ(marshal_.pack(3), 0);
   EXPECT_EQ(std::get<sysv::Control>(*to_request(frame_, data_, limits_)).input,
             absl::string_view("\1\0\2\0\3\0", 6));
 }
 
-TEST_F(MarshalTest, SetallBringsItsValuesAtOnceAfterASemgetOfThatSet) {
-  const auto bytes_brought = [&](long id, long values) {
-    EXPECT_EQ(pack({SYS_semget, {7, 3, IPC_CREAT}}), 0);
-    frame_.result = 1;
-    EXPECT_EQ(pack({SYS_semctl, {id, 0, SETALL, values}}), 0);
-    return frame_.length;
-  };
-  EXPECT_EQ(bytes_brought(1, kGood), 6);
-  EXPECT_EQ(bytes_brought(2, kGood), 0);
-  EXPECT_EQ(bytes_brought(1, kBad), 0);  // the set's errors come before EFAULT
-}
-
 TEST_F(MarshalTest, AReceiveBufferIsExaminedOnlyForAMessage) {
   ASSERT_EQ(pack({SYS_msgrcv, {1, kBad, 8, 0, 0}}), 0);
-  frame_.result = -ENOMSG;
-  EXPECT_EQ(marshal_.unpack(), -ENOMSG);
-  frame_.result = 0;
-  frame_.length = 8;
-  EXPECT_EQ(marshal_.unpack(), -EFAULT);
+  EXPECT_EQ(marshal_.output().address, kBad);
+  EXPECT_EQ(marshal_.output().size, 16);
 }
 
 TEST_F(MarshalTest, TheAgentAcceptsWhateverPackAccepts) {

@@ -15,7 +15,6 @@
 #include <csignal>
 #include <cstring>
 
-#include "abi/slot.h"
 #include "os/proc.h"
 
 namespace keyspan::programs::proc {
@@ -72,20 +71,6 @@ bool is_exiting(pid_t pid, pid_t tid) {
   return (read_stat(file).value_or(Stat{}).flags & kExitingFlag) != 0;
 }
 
-// A thread that is in a call unblocks the wake signal only while it waits for it. The first reading may be
-// torn by a wake-up, but then the second differs.
-bool sleeps_outside_its_wait(pid_t pid, pid_t tid) {
-  const auto switches_while_outside = [&]() -> std::string {
-    const std::string text = os::read_proc(pid, fmt::format("task/{}/status", tid));
-    uint64_t blocked = 0;
-    const bool is_outside = absl::SimpleHexAtoi(field_of(text, "\nSigBlk:"), &blocked) &&
-                            (blocked >> (kWakeSignal - 1) & 1) != 0 && !field_of(text, "\nState:\tS").empty();
-    return is_outside ? std::string(field_of(text, "\nvoluntary_ctxt_switches:")) : "";
-  };
-  const std::string switches = switches_while_outside();
-  return !switches.empty() && switches == switches_while_outside();
-}
-
 bool is_dying(const std::optional<Stat>& stat) {
   return !stat || (stat->flags & kDyingFlags) != 0 || (stat->pending_signals >> (SIGKILL - 1) & 1) != 0;
 }
@@ -111,7 +96,7 @@ std::optional<Status> status(pid_t tid) {
   const auto uids = numbers<uint32_t>(field("\nUid:"));
   const auto gids = numbers<uint32_t>(field("\nGid:"));
   const auto groups = numbers<pid_t>(field("\nNSpgid:"));
-  if (pids.empty() || groups.empty() || tids.empty() || uids.size() < 2 || gids.size() < 2)
+  if (pids.empty() || groups.empty() || tids.empty() || uids.size() < 2 || gids.size() < 4)
     return std::nullopt;
   Status status{.host_pid = pids.front(),
                 .pid = pids.back(),
@@ -120,6 +105,7 @@ std::optional<Status> status(pid_t tid) {
                 .real_uid = uids[0],
                 .effective_uid = uids[1],
                 .effective_gid = gids[1],
+                .fs_gid = gids[3],
                 .groups = numbers<uint32_t>(field("\nGroups:")),
                 .stopped = !field("\nState:\tT").empty()};
   if (!absl::SimpleAtoi(field("\nPPid:"), &status.host_parent) ||
@@ -131,18 +117,24 @@ std::optional<Status> status(pid_t tid) {
   return status;
 }
 
-uint64_t fatal_signals(pid_t tid) {
+DueSignals due_signals(pid_t tid) {
   const std::string text = os::read_proc(tid, fmt::format("task/{}/status", tid));
-  // The kernel spares a pid namespace's first process.
-  if (absl::EndsWith(field_of(text, "\nNStgid:"), "\t1")) return 0;
   const auto signals = [&](const char* label) {
     uint64_t set = 0;
     return absl::SimpleHexAtoi(field_of(text, label), &set) ? set : 0;
   };
-  uint64_t harmless = signals("\nSigBlk:") | signals("\nSigIgn:") | signals("\nSigCgt:");
-  for (const int signal : {SIGCHLD, SIGCONT, SIGURG, SIGWINCH, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU})
-    harmless |= uint64_t{1} << (signal - 1);
-  return (signals("\nSigPnd:") | signals("\nShdPnd:")) & ~harmless;
+  constexpr auto bit = [](int signal) { return uint64_t{1} << (signal - 1); };
+  constexpr uint64_t kIgnored = bit(SIGCHLD) | bit(SIGCONT) | bit(SIGURG) | bit(SIGWINCH);
+  constexpr uint64_t kStops = bit(SIGSTOP) | bit(SIGTSTP) | bit(SIGTTIN) | bit(SIGTTOU);
+  const uint64_t due = (signals("\nSigPnd:") | signals("\nShdPnd:")) & ~signals("\nSigBlk:");
+  const uint64_t handled = due & signals("\nSigCgt:");
+  const uint64_t by_default = due & ~(handled | signals("\nSigIgn:") | kIgnored);
+  // The kernel spares a pid namespace's first process.
+  const bool is_spared = absl::EndsWith(field_of(text, "\nNStgid:"), "\t1");
+  return {.fatal = is_spared ? 0 : by_default & ~kStops,
+          .handled = handled,
+          .stopping = by_default & kStops,
+          .is_traced = field_of(text, "\nTracerPid:") != "\t0"};
 }
 
 pid_t living_thread(pid_t pid) {
@@ -216,27 +208,6 @@ bool is_halted(pid_t pid, pid_t tid) {
   const std::optional<Stat> stat = read_stat(file);
   return is_dying(stat) || stat->state == 'T' ||
          (stat->state != 't' && stat->state != 'R' && is_freezer(place_of_wait(pid, tid)));
-}
-
-Condition ThreadProbe::read() {
-  std::optional<Stat> stat = stat_ ? read_stat(stat_) : std::nullopt;
-  if (!stat) {  // the first reading, or a new thread has the old one's id
-    stat_ = open_stat(pid_, tid_);
-    if (!stat_ && errno != ENOENT && errno != ESRCH) return Condition::Asleep;  // the agent's own shortage
-    stat = read_stat(stat_);
-  }
-  if (is_dying(stat)) return Condition::Dying;
-  if (stat->state == 'T' || stat->state == 't')
-    return stat->state == 'T' ? Condition::Stopped : Condition::Traced;
-  if (stat->state == 'R') return Condition::Running;
-  const std::string place = place_of_wait(pid_, tid_);
-  if (is_freezer(place)) return Condition::Frozen;
-  if (stat->state == 'S')
-    return place == "0" && sleeps_outside_its_wait(pid_, tid_) ? Condition::Frozen : Condition::Asleep;
-  if (place == "0") return Condition::Hidden;
-  // From Linux 6.1, cgroup v1 freezes a thread where it sleeps. It may also have gone there only just now.
-  if (!absl::StrContains(place, "sigtimedwait")) return Condition::Running;
-  return read_stat(stat_).value_or(Stat{}).state == 'D' ? Condition::Frozen : Condition::Hidden;
 }
 
 AddressSpace::AddressSpace(pid_t tid) : map_(os::open_proc(tid, "pagemap")) {}

@@ -21,6 +21,7 @@ struct Status {
   uint32_t real_uid = 0;
   uint32_t effective_uid = 0;
   uint32_t effective_gid = 0;
+  uint32_t fs_gid = 0;
   std::vector<uint32_t> groups;
   uint64_t capabilities = 0;  // effective, in the thread's own user namespace
   uint64_t pending_signals = 0;
@@ -31,8 +32,14 @@ struct Status {
 // Empty if the thread is gone.
 std::optional<Status> status(pid_t tid);
 
-// The mask of pending signals that will end the thread, unless a handler runs first.
-uint64_t fatal_signals(pid_t tid);
+// Masks of the signals that are pending for a thread or its process, and that it does not block.
+struct DueSignals {
+  uint64_t fatal = 0;  // unless a handler runs first
+  uint64_t handled = 0;
+  uint64_t stopping = 0;
+  bool is_traced = false;  // then ignored ones wake it too
+};
+DueSignals due_signals(pid_t tid);
 
 // The process's first thread, or another if that one has exited.
 pid_t living_thread(pid_t pid);
@@ -59,23 +66,6 @@ bool sleeps_by_itself(int node_proc, int32_t tid);
 // Whether a thread that waits outside a call is stopped, frozen or dying. One that is traced does not count,
 // since it stops at each system call.
 bool is_halted(pid_t pid, pid_t tid);
-
-// Hidden is frozen, or else in a brief wait that no signal ends. The kernel does not yet say which.
-enum class Condition : uint8_t { Asleep, Running, Hidden, Stopped, Traced, Frozen, Dying };
-
-inline bool is_live(Condition condition) { return condition <= Condition::Running; }
-
-// Reads the condition of one thread, which is in a call, again and again.
-class ThreadProbe {
- public:
-  ThreadProbe(pid_t pid, pid_t tid) : pid_(pid), tid_(tid) {}
-  Condition read();
-
- private:
-  pid_t pid_;
-  pid_t tid_;
-  os::Fd stat_;
-};
 
 // Stands for the address space that a thread had when this was made.
 class AddressSpace {

@@ -7,12 +7,12 @@
 #include <algorithm>
 #include <cstring>
 
+#include "abi/marshal.h"
+
 namespace keyspan::programs {
 namespace {
 
 using sysv::Kind;
-
-constexpr size_t kLargestStatus = 128;
 
 std::optional<sysv::Request> control(Kind kind, const Frame& frame, std::span<const std::byte> input,
                                      size_t status_size) {

@@ -48,7 +48,7 @@ class Server::Parts final : public os::Task {
         pids(pids),
         node_proc(namespaces.proc),
         lives(loop, caller, pids, namespaces),
-        dispatcher(loop, caller, lives, settings.limits, run_dir / kDoorbellName, namespaces.proc,
+        dispatcher(loop, caller, lives, settings.limits, namespaces.proc,
                    [this] { return door_.catch_up(); }),
         signal_relay(loop, namespaces.pid),
         thread_ids(os::Fd(os::must(fcntl(namespaces.pid, F_DUPFD_CLOEXEC, 0), "keep the pid namespace"))),
@@ -66,6 +66,7 @@ class Server::Parts final : public os::Task {
     if (const Time now = loop.turn_time(); now >= next_sweep_) {
       next_sweep_ = now + kSweepInterval;
       caller.age();
+      lives.notice_deaths();  // which keeps their order
       lives.sweep(kSweepCount);
       dispatcher.sweep(kSweepCount);
       door_.reopen();
@@ -76,7 +77,6 @@ class Server::Parts final : public os::Task {
     const Time next_look = lives.any_executing() ? loop.clock().now() + kExecInterval : next_sweep_;
     return std::min(dispatcher.prepare_to_sleep(), next_look);
   }
-  void awake() override { dispatcher.awake(); }
 
   os::EventLoop& loop;
   sysv::Caller& caller;
@@ -96,6 +96,7 @@ class Server::Parts final : public os::Task {
 };
 
 void Server::Parts::greet(int socket, const Hello& hello) {
+  if (hello.image == 0) return Door::welcome(socket, {}, std::array{dispatcher.call_file().descriptor()});
   if (!os::has_descriptors_for(os::DescriptorUse::Program))
     return Door::refuse(socket, ENOMEM, kOutOfDescriptors);
   std::optional<Peer> peer = peer_of(socket);
@@ -134,12 +135,11 @@ void Server::Parts::greet(int socket, const Hello& hello) {
   }
   const os::Fd slot = thread->slot.take_descriptor();
   Door::welcome(socket,
-                {.slot = thread->line.index,
-                 .limits = dispatcher.limits(),
+                {.limits = dispatcher.limits(),
                  .first_pid = pids.first,
                  .pid_count = pids.count,
                  .exit_semaphore = lives.exit_semaphore(process)},
-                std::array{slot.get(), dispatcher.bell_descriptor(*thread)});
+                std::array{slot.get()});
 }
 
 Server::Server(os::EventLoop& loop, sysv::Caller& caller, const Settings& settings,
@@ -224,25 +224,24 @@ void Server::set_device_finder(DeviceFinder finder) {
   parts_->dispatcher.set_device_finder(std::move(finder));
 }
 
+void Server::set_pager(PagerCall pager) { parts_->dispatcher.set_pager(std::move(pager)); }
+void Server::let_calls_go() { parts_->dispatcher.let_go(); }
+
 void Server::set_signal_router(SignalRouter router) {
   parts_->dispatcher.set_signal_router(std::move(router));
 }
 
 void Server::deliver(const Signal& signal, std::function<void(int error)> done) {
   if (!parts_->pids.contains(signal.leader())) return done(ESRCH);
-  const auto truce = std::make_shared<Truces::Id>();
-  const auto send = [parts = parts_.get(), signal, truce, done = std::move(done)] {
-    parts->signal_relay.deliver(signal, [=](int error) {
-      parts->dispatcher.end_truce(*truce);
-      if (error == 0 && signal.number == SIGSTOP)
-        return parts->dispatcher.notice_stop(signal.target, [done] { done(0); });
+  parts_->signal_relay.deliver(signal, [parts = parts_.get(), signal, done = std::move(done)](int error) {
+    const auto answer = [=] {
       // The answer may be news of a death, so its undo goes first.
       parts->lives.notice_deaths();
       parts->caller.when_settled([done, error] { done(error); });
-    });
-  };
-  if (calls_for_truce(signal.number)) *truce = parts_->dispatcher.call_truce(signal, nullptr, send);
-  if (*truce == 0) send();
+    };
+    if (error != 0 || !usually_halts(signal.number)) return answer();
+    parts->dispatcher.settle_signalled(signal.target, nullptr, answer);
+  });
 }
 
 void Server::observe_waits(WaitObserver* observer) { parts_->dispatcher.observe_waits(observer); }

@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "abi/device_table.h"
+#include "abi/pager_protocol.h"
 #include "model/cluster_map.h"
 #include "os/event_loop.h"
 #include "programs/call_stats.h"
@@ -84,6 +85,10 @@ using SignalRouter = std::function<void(const Signal&, std::function<void(int er
 using DeviceFinder = std::function<void(pid_t host_tid, const devices::Name&, uint64_t mount,
                                         std::function<void(int error)> done)>;
 
+// Carries out a request of a user's held thread, and calls `done` with 0 or an errno.
+using PagerCall =
+    std::function<void(uint32_t user, const pager::Request&, std::function<void(int error)> done)>;
+
 // Serves the programs of one incarnation: takes calls from their slots to the Caller, and follows their
 // lives. It adds itself to the loop as a task. The calling thread must be in the node's IPC namespace.
 // The Caller must not deliver a result once the server is destroyed.
@@ -139,6 +144,10 @@ class Server {
   void set_signal_router(SignalRouter router);
 
   void set_device_finder(DeviceFinder finder);
+  void set_pager(PagerCall pager);
+
+  // For programs that have been killed, and whose calls can no longer be settled.
+  void let_calls_go();
 
   // Sends a signal from another node to one of this node's processes. `done` gets 0 or an errno, unless the
   // server is destroyed first.

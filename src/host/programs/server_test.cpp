@@ -6,14 +6,15 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
-#include <sys/ptrace.h>
 #include <sys/sem.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 
 #include <cstring>
 #include <random>
+#include <thread>
 
 #include "abi/slot.h"
 #include "os/packet.h"
@@ -25,6 +26,7 @@ namespace {
 
 constexpr Origin kSelf{1, 1};
 constexpr uint32_t kNobody = 65534;
+constexpr Ticket kTicket = 1;
 
 // One unreplicated shard, and no pages.
 struct LoneHome final : ShardPort, Step, sysv::PageHooks {
@@ -48,17 +50,8 @@ struct LoneHome final : ShardPort, Step, sysv::PageHooks {
 
 struct Client {
   Welcome welcome;
-  std::array<os::Fd, 2> files;
+  os::Fd file;
   Slot* slot = nullptr;
-  Bell* bell = nullptr;
-
-  void submit(const Frame& frame) const {
-    slot->frame = frame;
-    slot->progress = Progress::Polling;
-    ++slot->submitted;
-    bell->mark(welcome.slot);
-  }
-  bool done() const { return slot->progress == Progress::Done; }
 };
 
 class ServerTest : public testing::Test, os::Task {
@@ -81,7 +74,7 @@ class ServerTest : public testing::Test, os::Task {
 
   struct TurnIsOver {};  // a loop that is stopped cannot run again
   bool poll() override {
-    if (!home_is_slow_) home_.run();
+    home_.run();
     throw TurnIsOver();
   }
   Time prepare_to_sleep() override { return Time::min(); }
@@ -92,24 +85,25 @@ class ServerTest : public testing::Test, os::Task {
   Client greet(const os::Fd& socket, Hello hello = {.tid = gettid(), .image = 1}) {
     send(socket.get(), &hello, sizeof(hello), 0);
     Client client;
-    std::array<os::Fd, 2> files;
-    while (os::receive_packet(socket.get(), &client.welcome, sizeof(Welcome), files) < 0) {
-      if (!is_child_) turn();
-    }
-    if (client.welcome.error != 0) return client;
-    const auto map = [](int file, size_t size) {
-      return mmap(nullptr, size, PROT_WRITE, MAP_SHARED, file, 0);
-    };
-    client.slot = static_cast<Slot*>(map(files[0].get(), sizeof(Slot) + client.welcome.limits.capacity));
-    client.bell = static_cast<Bell*>(map(files[1].get(), sizeof(Bell)));
-    client.files = std::move(files);
+    while (os::receive_packet(socket.get(), &client.welcome, sizeof(Welcome), {&client.file, 1}) < 0) turn();
+    if (client.welcome.error != 0 || hello.image == 0) return client;
+    client.slot = static_cast<Slot*>(mmap(nullptr, sizeof(Slot) + client.welcome.limits.capacity, PROT_WRITE,
+                                          MAP_SHARED, client.file.get(), 0));
     return client;
   }
 
-  int64_t call(const Client& client, const Frame& frame) {
-    client.submit(frame);
-    while (!client.done()) turn();
-    return client.slot->frame.result;
+  int64_t call(const Client& client, const Frame& frame, Ticket ticket = kTicket) {
+    if (!call_file_) call_file_ = greet(knock(), {}).file;
+    client.slot->ticket = ticket;
+    client.slot->frame = frame;
+    const std::jthread serving([this](const std::stop_token& end) {
+      for (; !end.stop_requested(); sched_yield()) turn();
+    });
+    Outcome outcome;
+    const long returned = ioctl(call_file_.get(), ioctl_command(kTicket, sizeof(outcome)), &outcome);
+    EXPECT_NE(returned, -1);
+    const int64_t result = from_answer(returned);
+    return result == 0 && gives_outcome(frame.op) ? outcome.value : result;
   }
 
   // A process that does nothing until it is killed.
@@ -122,8 +116,7 @@ class ServerTest : public testing::Test, os::Task {
   std::filesystem::path folder_;
   const os::Fd pid_namespace_{open("/proc/self/ns/pid", O_RDONLY)};
   LoneHome home_;
-  bool home_is_slow_ = false;
-  bool is_child_ = false;  // and so must leave the loop to its parent
+  os::Fd call_file_;
   std::optional<os::EventLoop> loop_;
   std::optional<Server> server_;
 };
@@ -166,7 +159,7 @@ TEST_F(ServerTest, RightsGainedAfterConnectingDoNotCount) {
 
 TEST_F(ServerTest, SharedMemoryCannotShrink) {
   const Client client = greet(knock());
-  for (const os::Fd& file : client.files) EXPECT_EQ(ftruncate(file.get(), 0), -1);
+  EXPECT_EQ(ftruncate(client.file.get(), 0), -1);
 }
 
 TEST_F(ServerTest, SilentConnectionsHoldNobodyUp) {
@@ -182,17 +175,15 @@ TEST_F(ServerTest, SurvivesJunkInASlot) {
   const auto word = [&]() -> int64_t { return random() % 4 == 0 ? random() : random() % 20; };
   for (int i = 0; i < 20000; ++i) {
     std::generate_n(reinterpret_cast<int16_t*>(client.slot->data()), 64, word);
-    std::memset(static_cast<void*>(client.bell), static_cast<int>(random()), sizeof(Bell));
-    client.submit({.op = static_cast<Op>(word()),
-                   .id = static_cast<int32_t>(word() / 8),
-                   .flags = static_cast<int32_t>(word()),
-                   .number = static_cast<int32_t>(word()),
-                   .value = word(),
-                   .size = static_cast<uint64_t>(word()),
-                   .timeout = word(),
-                   .length = static_cast<uint64_t>(random() % 2 * word())});
-    client.slot->attention = kSignalled;
-    while (!client.done()) turn();
+    call(client, {.op = static_cast<Op>(word()),
+                  .id = static_cast<int32_t>(word() / 8),
+                  .flags = static_cast<int32_t>(word()),
+                  .number = static_cast<int32_t>(word()),
+                  .value = word(),
+                  .size = static_cast<uint64_t>(word()),
+                  .timeout = word(),
+                  .length = static_cast<uint64_t>(random() % 2 * word()),
+                  .handled = 1});
   }
   EXPECT_GE(call(client, {.op = Op::Msgget, .flags = 0600}), 0);
 }
@@ -225,39 +216,16 @@ TEST_F(ServerTest, ANewImageEndsTheOldOnesSlots) {
   EXPECT_EQ(old.slot->closed, 1);
 }
 
-// The home would take it for a call that was made after the claim.
-class HaltedCaller : public ServerTest, public testing::WithParamInterface<bool> {};
-INSTANTIATE_TEST_SUITE_P(ByASignalOrADebugger, HaltedCaller, testing::Bool());
-
-TEST_P(HaltedCaller, ItsCallDoesNotFollowAnothersClaim) {
-  const bool is_traced = GetParam();
+TEST_F(ServerTest, AFrameThatAHandlerHasReplacedHasNoEffect) {
   const Client client = greet(knock());
-  const auto set = static_cast<int32_t>(call(client, {.op = Op::Semget, .flags = 0600, .size = 1}));
-  const auto queue = static_cast<int32_t>(call(client, {.op = Op::Msgget, .flags = 0600}));
-  ASSERT_EQ(call(client, {.op = Op::Msgsnd, .id = queue, .value = 1}), 0);
-  const pid_t child = fork();
-  if (child == 0) {
-    is_child_ = true;
-    const Client own = greet(knock());
-    if (is_traced && ptrace(PTRACE_TRACEME, 0, 0, 0) != 0) _exit(1);
-    raise(SIGSTOP);
-    own.slot->began = Intent::now(set).began;
-    own.submit({.op = Op::Semctl, .id = set, .flags = SETVAL, .value = 1});
-    _exit(raise(SIGSTOP));
-  }
-  while (waitpid(child, nullptr, WUNTRACED | WNOHANG) == 0) turn();
-  home_is_slow_ = true;
-  client.submit({.op = Op::Msgrcv, .id = queue});
-  while (home_.commands.empty()) turn();
-  ASSERT_EQ(is_traced ? ptrace(PTRACE_CONT, child, 0, 0) : kill(child, SIGCONT), 0);
-  waitpid(child, nullptr, WUNTRACED);
-  home_.run();
-  home_is_slow_ = false;
-  EXPECT_TRUE(client.done());
-  turn();
+  const int32_t set = call(client, {.op = Op::Semget, .flags = 0600, .size = 1});
+  EXPECT_EQ(call(client, {.op = Op::Semctl, .id = set, .flags = SETVAL, .value = 7}, kTicket + 1), kResubmit);
   EXPECT_EQ(call(client, {.op = Op::Semctl, .id = set, .flags = GETVAL}), 0);
-  kill(child, SIGKILL);
-  waitpid(child, nullptr, 0);
+}
+
+TEST_F(ServerTest, AThreadCannotSubmitAnothersSlot) {
+  const Client client = greet(knock());
+  std::jthread([&] { EXPECT_EQ(call(client, {.op = Op::Msgget, .flags = 0600}), kNoSlot); }).join();
 }
 
 }  // namespace

@@ -27,6 +27,7 @@ struct cred {
   kuid_t uid;
   kuid_t euid;
   kgid_t egid;
+  kgid_t fsgid;
   kernel_cap_t cap_effective;
   struct user_namespace* user_ns;
   struct group_info* group_info;
@@ -60,6 +61,7 @@ struct pid {
 };
 struct task_struct {
   unsigned flags;
+  unsigned long jobctl;
   __u64 start_time;
   struct pid* thread_pid;
   struct hlist_node pid_links[1];
@@ -101,14 +103,16 @@ static long mix_group(__u32 index, const __u32** groups) {
 }
 
 SEC("raw_tp/none") int read_stamp(void* unused) {
-  call.stamp = 0;
+  call.stamp = call.job_control = 0;
   const struct task_struct* task = find_thread(call.thread);
   if (task == NULL || (BPF_CORE_READ(task, flags) & kExiting) != 0) return 0;
+  call.job_control = BPF_CORE_READ(task, jobctl);
   const struct cred* cred = BPF_CORE_READ(task, real_cred);
   mix(BPF_CORE_READ(task, start_time));
   mix(BPF_CORE_READ(cred, uid.val));
   mix(BPF_CORE_READ(cred, euid.val));
   mix(BPF_CORE_READ(cred, egid.val));
+  mix(BPF_CORE_READ(cred, fsgid.val));
   mix(BPF_CORE_READ(cred, cap_effective.val));
   mix((__u64)BPF_CORE_READ(cred, user_ns));
   const struct group_info* info = BPF_CORE_READ(cred, group_info);

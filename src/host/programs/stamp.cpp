@@ -12,13 +12,13 @@ KS_EMBED_BPF(stamp);
 namespace keyspan::programs {
 namespace {
 
-uint64_t digest_of(pid_t host_tid) {
+StampCall examine(pid_t host_tid) {
   static const bpf::Object object(stamp);
   static const int program = object.program("read_stamp");
   static auto* const call = object.map_call<StampCall>();
   call->thread = host_tid;
   bpf::Object::run(program);
-  return call->stamp;
+  return *call;
 }
 
 }  // namespace
@@ -28,8 +28,14 @@ void CredentialStamp::load() {
     throw std::runtime_error("cannot read a thread's credentials through BPF");
 }
 
-CredentialStamp::CredentialStamp(pid_t host_tid) : host_tid_(host_tid), digest_(digest_of(host_tid)) {}
+CredentialStamp::CredentialStamp(pid_t host_tid) : host_tid_(host_tid), digest_(examine(host_tid).stamp) {}
 
-bool CredentialStamp::holds() const { return digest_ != 0 && digest_of(host_tid_) == digest_; }
+bool CredentialStamp::holds() const { return digest_ != 0 && examine(host_tid_).stamp == digest_; }
+
+JobControl job_control_of(pid_t host_tid) {
+  constexpr int kStopPending = 17, kTrapStop = 19, kTrapFreeze = 23;  // in linux/sched/jobctl.h
+  const auto has = [bits = examine(host_tid).job_control](int bit) { return (bits >> bit & 1) != 0; };
+  return {.stop = has(kStopPending), .trap = has(kTrapStop), .freeze = has(kTrapFreeze)};
+}
 
 }  // namespace keyspan::programs

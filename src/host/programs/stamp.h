@@ -24,4 +24,12 @@ class CredentialStamp {
   uint64_t digest_ = 0;
 };
 
+// What a thread is to do on its way out of the kernel, which /proc does not show.
+struct JobControl {
+  bool stop = false;    // with the rest of its process
+  bool trap = false;    // for its tracer
+  bool freeze = false;  // by cgroup v2
+};
+JobControl job_control_of(pid_t host_tid);
+
 }  // namespace keyspan::programs

@@ -5,6 +5,7 @@
 #include <linux/types.h>
 
 struct StampCall {
-  __u32 thread;  // in the agent's pid namespace
-  __u64 stamp;   // 0 if there is no such thread, or it is exiting
+  __u32 thread;       // in the agent's pid namespace
+  __u64 stamp;        // 0 if there is no such thread, or it is exiting
+  __u64 job_control;  // the kernel's JOBCTL_ bits
 };

@@ -2,10 +2,11 @@
 
 #include <optional>
 
+#include "programs/call_file.h"
 #include "programs/credentials.h"
+#include "programs/disturbance.h"
 #include "programs/lives.h"
 #include "programs/shared_memory.h"
-#include "programs/switchboard.h"
 #include "sysv/rules.h"
 
 namespace keyspan::programs {
@@ -20,42 +21,54 @@ struct Thread {
     Time start;
     Time saved;  // when it stopped waiting for a save, if a profile saw that
     Time deadline = kNever;
-    bool interrupted = false;  // as Linux would have
-    bool disturbed = false;    // the thread has been stopped, and runs again
-    bool handler_due = false;
-    bool yields_to_handler = false;  // it has refused an offer for that reason
-    bool barred = false;             // by a truce
     sysv::Target target;
-    bool seen_traced = false;    // at the last sweep
-    bool maps_ids = false;       // its result is a status, for another user namespace
-    bool replaced = false;       // another thread's exec has ended this one
-    std::shared_ptr<void> stop;  // the last call to let go of it completes Dispatcher::notice_stop
+    std::optional<Ioctl> ioctl;  // that holds the thread; none while the call is parked
+    size_t digest = 0;           // of the slot, as it was parked
+    Time parked_at;
+    bool handled = false;                        // as in Frame
+    bool inert = true;                           // nobody else could tell if it were dropped
+    bool maps_ids = false;                       // its result is a status, for another user namespace
+    bool woken = false;                          // the ioctl has had its one interrupt
+    bool excused = false;                        // the node's own freeze may have sent that
+    bool is_catching_up = false;                 // with its home, before it is parked
+    bool yields_to_handler = false;              // it has refused an offer for that reason
+    std::optional<Disturbance> interrupted;      // why its home was asked to end it
+    std::vector<std::shared_ptr<void>> awaited;  // see Dispatcher::settle_signalled
+  };
+
+  // The result of a call that ended while it was parked.
+  struct Unclaimed {
+    size_t digest = 0;
+    sysv::Result result;
+  };
+
+  // See kOverflow.
+  struct Overflow {
+    Ticket ticket = 0;
+    sysv::Result result;
   };
 
   Thread(Process& owner, pid_t tid, size_t capacity)
-      : process(owner),
-        host_tid(tid),
-        slot("keyspan-slot", sizeof(Slot) + capacity),
-        probe(owner.host_pid, tid) {}
+      : process(owner), host_tid(tid), slot("keyspan-slot", sizeof(Slot) + capacity) {}
+
+  void set_rights(Rights rights);
 
   Process& process;
   const pid_t host_tid;
   SharedMemory<Slot> slot;
-  proc::ThreadProbe probe;
-  Switchboard::Line line;
+  uint32_t payer = 0;  // the user whose slots it counts among
   sysv::Subject subject;
-  CredentialStamp stamp;  // of the credentials that the slot was given for
+  CredentialStamp stamp;  // of the credentials in `subject`
   uint32_t real_uid = 0;
   bool cap_kill = false;
   bool has_user_namespace = false;
   bool is_new = true;
-  bool was_held = false;       // by a tracer, so that a call was handed back
   bool uses_objects = false;   // a shell has a slot too, for its stat and wait
   bool has_undo_list = false;  // of its own
-  uint32_t taken = 0;          // Slot::submitted of the last call
   uint64_t last_intent = 0;    // see Precedence
-  uint64_t truce = 0;          // that it has called
   std::optional<Call> call;
+  std::optional<Unclaimed> unclaimed;
+  std::vector<Overflow> overflows;  // more than one if handlers make calls
 };
 
 }  // namespace keyspan::programs

@@ -1,24 +1,37 @@
 #include "programs/thread_table.h"
 
 namespace keyspan::programs {
+namespace {
+
+template <class Map>
+typename Map::mapped_type value_or_zero(const Map& map, typename Map::key_type key) {
+  const auto found = map.find(key);
+  return found != map.end() ? found->second : typename Map::mapped_type{};
+}
+
+}  // namespace
+
+void Thread::set_rights(Rights rights) {
+  subject.credentials = std::move(rights.credentials);
+  subject.credentials.space = process.space;
+  stamp = rights.stamp;
+  real_uid = rights.real_uid;
+  cap_kill = rights.cap_kill;
+  has_user_namespace = rights.has_user_namespace;
+}
 
 Thread* ThreadTable::add(Process& process, pid_t host_tid, int32_t tid, Rights rights, size_t capacity) {
-  const auto count = slots_per_process_.find(process.id);
-  if (threads_.size() >= kMaxSlots ||
-      (count != slots_per_process_.end() && count->second >= kMaxSlotsPerProcess))
+  const uint32_t user = rights.credentials.uid;
+  if (threads_.size() >= kMaxSlots || value_or_zero(slots_per_process_, process.id) >= kMaxSlotsPerProcess ||
+      value_or_zero(slots_per_user_, user) >= kMaxSlotsPerUser)
     return nullptr;
   auto thread = std::make_unique<Thread>(process, host_tid, capacity);
-  const auto line = switchboard_.connect(rights.credentials.uid, *thread);
-  if (!line) return nullptr;
-  thread->line = *line;
-  thread->subject = {.pid = process.pid, .tid = tid, .credentials = std::move(rights.credentials)};
-  thread->subject.credentials.space = process.space;
-  thread->stamp = rights.stamp;
-  thread->real_uid = rights.real_uid;
-  thread->cap_kill = rights.cap_kill;
-  thread->has_user_namespace = rights.has_user_namespace;
+  thread->payer = user;
+  thread->subject = {.pid = process.pid, .tid = tid};
+  thread->set_rights(std::move(rights));
   ++slots_per_process_[process.id];
-  by_tid_[tid] = thread.get();
+  ++slots_per_user_[user];
+  by_tid_[tid] = by_host_tid_[host_tid] = thread.get();
   return (threads_[{process.id, host_tid}] = std::move(thread)).get();
 }
 
@@ -27,10 +40,8 @@ Thread* ThreadTable::find(const Key& key) {
   return found == threads_.end() ? nullptr : found->second.get();
 }
 
-Thread* ThreadTable::find(int32_t tid) {
-  const auto found = by_tid_.find(tid);
-  return found == by_tid_.end() ? nullptr : found->second;
-}
+Thread* ThreadTable::find(int32_t tid) { return value_or_zero(by_tid_, tid); }
+Thread* ThreadTable::find_by_host_tid(pid_t host_tid) { return value_or_zero(by_host_tid_, host_tid); }
 
 std::vector<ThreadTable::Key> ThreadTable::threads_of(ProcessId process) const {
   std::vector<Key> keys;
@@ -44,17 +55,11 @@ std::vector<ThreadTable::Key> ThreadTable::threads_of(ProcessId process) const {
 void ThreadTable::remove(const Key& key) {
   Thread& thread = *threads_.at(key);
   thread.slot->closed.store(1);
-  switchboard_.disconnect(thread.line);
+  if (--slots_per_user_[thread.payer] == 0) slots_per_user_.erase(thread.payer);
   if (--slots_per_process_[key.first] == 0) slots_per_process_.erase(key.first);
   if (find(thread.subject.tid) == &thread) by_tid_.erase(thread.subject.tid);
+  if (find_by_host_tid(thread.host_tid) == &thread) by_host_tid_.erase(thread.host_tid);
   threads_.erase(key);
-}
-
-std::vector<const Process*> ThreadTable::processes() const {
-  std::vector<const Process*> found;
-  for (auto at = threads_.begin(); at != threads_.end(); at = threads_.lower_bound({at->first.first + 1, 0}))
-    found.push_back(&at->second->process);
-  return found;
 }
 
 Thread* ThreadTable::next() {

@@ -142,14 +142,6 @@ bool is_on_node_of(pid_t thread, pid_t target) {
 pid_t first_thread(pid_t thread) { return status_field(thread, "\nTgid:"); }
 pid_t parent_of(pid_t thread) { return status_field(thread, "\nPPid:"); }
 
-std::optional<pid_t> timed_process(pid_t thread, int timer) {
-  constexpr std::string_view kLabel = "\nClockID:";
-  const std::string timers = '\n' + os::read_proc(thread, "timers");
-  const size_t start = timers.find(kLabel, timers.find(fmt::format("\nID: {}\n", timer)));
-  const clockid_t clock = start == timers.npos ? 0 : atoi(timers.c_str() + start + kLabel.size());
-  return clock < 0 ? std::optional(~(clock >> 3)) : std::nullopt;  // the kernel's CPUCLOCK_PID
-}
-
 bool share_memory(pid_t one, pid_t other) { return syscall(SYS_kcmp, one, other, KCMP_VM, 0, 0) == 0; }
 
 bool is_state_file(pid_t thread, int descriptor) {

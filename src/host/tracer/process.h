@@ -63,9 +63,6 @@ bool is_on_node_of(pid_t thread, pid_t target);  // which is as the thread gives
 pid_t first_thread(pid_t thread);                // of its process; 0 if it is gone
 pid_t parent_of(pid_t thread);
 
-// The process or thread whose processor time a POSIX timer counts, as the program named it.
-std::optional<pid_t> timed_process(pid_t thread, int timer);
-
 bool share_memory(pid_t one, pid_t other);
 // Whether the file is a stat or status in /proc, or is mirrored: a part of a copy of another node's
 // /proc/PID.

@@ -16,7 +16,6 @@
 #include "shim/memory/foreign_code.h"
 #include "shim/memory/segment.h"
 #include "shim/process/groups.h"
-#include "shim/runtime/questions.h"
 
 namespace keyspan::tracer {
 namespace {
@@ -51,7 +50,6 @@ constexpr Route kFromAnywhere[] = {
     {shim::kInspectCall},
     {shim::kFollowCall},
     {shim::kOutsideIdCall},
-    {SYS_rt_sigaction, {{3, kAll, shim::kQuestionSize}}},
     {SYS_futex, {{2, kAll, shim::kQuestionSize}, {1, kAll, FUTEX_WAKE_PRIVATE}}},
 };
 

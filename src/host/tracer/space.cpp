@@ -58,16 +58,12 @@ Space Space::forked(pid_t child) const {
 }
 
 bool Space::shares_image_with(pid_t child) const {
-  return image_ != 0 && is_stamped(child, first_thread_pointer());
+  return image_ != 0 && is_stamped(child, image_ + resident_shim.code_size);
 }
 
 bool Space::join(pid_t thread) {
   if (++users_ > 1) shortcuts_.close_all(thread);
   return users_ == 1;
-}
-
-uint64_t Space::first_thread_pointer() const {
-  return image_ + resident_shim.first_thread + offsetof(shim::ResidentThread, pointer);
 }
 
 void Space::open_shortcut(pid_t thread, uint64_t address, uint32_t number) {
@@ -95,7 +91,7 @@ bool Space::finish_step(pid_t thread, const programs::SystemCall& step, long res
   if (result < 0) return false;
   if (step.number == SYS_mprotect) {
     shim_ = {image_, image_ + resident_shim.code_size, image_ + resident_shim.entry};
-    stamp(thread, first_thread_pointer());
+    stamp(thread, image_ + resident_shim.code_size);
   } else if (image_ == 0 && !preloaded_) {
     const auto* start = reinterpret_cast<const char*>(&resident_shim);
     if (!poke(thread, result, start, resident_shim_end - start)) return false;

@@ -49,8 +49,6 @@ class Space {
   void leave() { --users_; }
   bool is_shared() const { return users_ > 1; }
 
-  uint64_t first_thread_pointer() const;
-
   // For the first thread, stopped in a call for which programs::is_marshalled holds.
   void open_shortcut(pid_t thread, uint64_t address, uint32_t number);
 

@@ -36,7 +36,6 @@ constexpr uint64_t kDirectionFlag = 0x400;
 constexpr uint64_t kYielded = 0x4B53'5949;
 constexpr int kYieldedShift = 32;
 
-constexpr int kCarrier = SIGSTKFLT;
 constexpr size_t kLargestVectorState = 16 << 10;
 
 // The top of a stack.
@@ -73,6 +72,17 @@ siginfo_t info_of(pid_t thread) {
   siginfo_t info{};
   ptrace(PTRACE_GETSIGINFO, thread, 0, &info);
   return info;
+}
+
+bool has_pending_signal(pid_t thread, uint64_t blocked) {
+  for (const uint32_t queue : {0, int{PTRACE_PEEKSIGINFO_SHARED}}) {
+    std::array<siginfo_t, 16> signals{};
+    __ptrace_peeksiginfo_args which{.flags = queue, .nr = signals.size()};
+    for (long count = ptrace(PTRACE_PEEKSIGINFO, thread, &which, signals.data()); count > 0; --count) {
+      if ((blocked >> (signals[count - 1].si_signo - 1) & 1) == 0) return true;
+    }
+  }
+  return false;
 }
 
 // False once another thread's exec has ended it, though its id may then name the new program.
@@ -296,7 +306,7 @@ void Tracee::visit(Visit::Moment moment, long result) {
   start.rdi = address;
   start.rsp = address - sizeof(uint64_t);  // as after a call
   start.eflags &= ~kDirectionFlag;
-  if (space_->is_resident()) start.fs_base = is_first_ ? space_->first_thread_pointer() : top.thread.pointer;
+  if (space_->is_resident()) start.fs_base = top.thread.pointer;
   set(start);
 }
 
@@ -304,17 +314,12 @@ void Tracee::on_seccomp() {
   const user_regs_struct leaving = registers();
   // A filter of the program's own has asked for a tracer that it does not have.
   if (!saved_ || leaving.orig_rax != shim::kLeaveCall) return set(with_result(leaving, -ENOSYS));
-  if (static_cast<long>(leaving.rdx) == shim::kOnlyToSleep || (leaving.rdx & shim::kOnlyToSleepInFutex) != 0)
-    return begin_sleep(leaving);
+  if (static_cast<long>(leaving.rdx) == shim::kOnlyToCall) return begin_sleep(leaving);
 
   const bool has_result = leaving.rdi != 0;
   iovec state{saved_->vector_state.data(), saved_->vector_state.size()};
   ptrace(PTRACE_SETREGSET, thread_, NT_X86_XSTATE, &state);
-  if (leaving.rdx != 0) {
-    carry_signal(saved_->signal_mask);
-  } else {
-    set_signal_mask(saved_->signal_mask);
-  }
+  set_signal_mask(saved_->signal_mask);
   user_regs_struct back = saved_->registers;
   const bool yields = has_result && programs::is_marshalled(call_.number) &&
                       static_cast<long>(leaving.rsi) == programs::kHandleFirst;
@@ -337,12 +342,14 @@ void Tracee::on_seccomp() {
   saved_.reset();
 }
 
+// Timers of processor time fire at this very stop, so the shim could not have looked for them.
 void Tracee::begin_sleep(user_regs_struct at_entry) {
+  if (at_entry.r8 != 0 && !space_->is_shared() && has_pending_signal(thread_, saved_->signal_mask))
+    return set(with_result(at_entry, -EAGAIN));
   mask_after_sleep_ = signal_mask();
   set_signal_mask(saved_->signal_mask);
-  const bool is_waitv = static_cast<long>(at_entry.rdx) == shim::kOnlyToSleep;
-  at_entry.orig_rax = is_waitv ? shim::kFutexWaitv : SYS_futex;
-  if (is_waitv) at_entry.rdx = 0;
+  at_entry.orig_rax = SYS_ioctl;
+  at_entry.rdx = at_entry.r10;
   set(at_entry);
 }
 
@@ -350,18 +357,9 @@ void Tracee::begin_sleep(user_regs_struct at_entry) {
 void Tracee::end_sleep() {
   set_signal_mask(*std::exchange(mask_after_sleep_, std::nullopt));
   user_regs_struct at_exit = registers();
-  if (at_exit.orig_rax == shim::kFutexWaitv) at_exit.rdx = shim::kOnlyToSleep;
+  at_exit.rdx = shim::kOnlyToCall;
   const auto result = static_cast<long>(at_exit.rax);
   set(with_result(at_exit, os::is_restart(result) || result == os::kRestartByBlock ? -EINTR : result));
-}
-
-// Sent again, the signal would queue behind later ones of its number. So the thread gets one that nobody
-// uses, and on_signal makes the exchange.
-void Tracee::carry_signal(uint64_t signal_mask) {
-  carried_ = {.signal_mask = signal_mask};
-  peek(thread_, stack_ - sizeof(StackTop) + offsetof(Visit, signal), &carried_->signal, sizeof(siginfo_t));
-  set_signal_mask(~(uint64_t{1} << (kCarrier - 1)));
-  syscall(SYS_tkill, thread_, kCarrier);
 }
 
 // A call that was interrupted as it waited in the filter has had no effect.
@@ -464,12 +462,6 @@ bool Tracee::pass_signal_back(int signal, Tracee& first) const {
 // A traced thread is woken even by a signal that it ignores. A stop's EINTR is Linux's own, and stays.
 int Tracee::on_signal(int signal) {
   if (std::exchange(has_false_sigpipe_, false) && signal == SIGPIPE) return 0;
-  if (signal == kCarrier && carried_) {
-    const Carried carried = *std::exchange(carried_, std::nullopt);
-    set_signal_mask(carried.signal_mask);
-    ptrace(PTRACE_SETSIGINFO, thread_, 0, &carried.signal);
-    return carried.signal.si_signo;
-  }
   if (const auto original = passed_back_.extract(signal); original && info_of(thread_).si_code == SI_TKILL)
     ptrace(PTRACE_SETSIGINFO, thread_, 0, &original.mapped());
   restart_held_call();

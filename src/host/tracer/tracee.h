@@ -79,12 +79,6 @@ class Tracee {
     bool goes_on = false;  // with another call, before which no handler may run
   };
 
-  // A signal that the shim took from the front of its queue.
-  struct Carried {
-    siginfo_t signal;
-    uint64_t signal_mask;
-  };
-
   // The last call that was seen to start, or that was started again after a needless EINTR.
   struct Wait {
     programs::SystemCall call;
@@ -103,7 +97,6 @@ class Tracee {
   int keep_handler_out(int signal) const;
   uint64_t signal_mask() const;
   void set_signal_mask(uint64_t mask) const;
-  void carry_signal(uint64_t signal_mask);
   user_regs_struct registers() const;
   void set(const user_regs_struct& registers) const;
   bool is_stepping() const;
@@ -137,8 +130,7 @@ class Tracee {
   bool listening_ = false;                       // stopped by a signal
   std::optional<user_regs_struct> before_step_;  // while it makes one of Space's calls in place of its own
   std::optional<Saved> saved_;                   // while it visits
-  std::optional<uint64_t> mask_after_sleep_;     // see shim::kOnlyToSleep
-  std::optional<Carried> carried_;
+  std::optional<uint64_t> mask_after_sleep_;     // see shim::kOnlyToCall
   std::optional<Wait> wait_;
   std::optional<Wait> ended_wait_;
   std::optional<Sleep> sleep_;                // until its next call, if a signal has interrupted it

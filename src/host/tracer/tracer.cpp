@@ -133,11 +133,8 @@ void Tracer::on_notification() {
     answer(notice, std::nullopt);
   } else if (data.nr == shim::kInspectCall) {
     inspect(notice);
-  } else if (data.nr == SYS_rt_sigaction) {
-    answer(notice, timed_process(thread, static_cast<int>(data.args[1]))
-                       .value_or(-EINVAL));  // see shim/runtime/questions.h
   } else if (data.nr == SYS_futex && static_cast<int>(data.args[1]) == FUTEX_WAKE_PRIVATE) {
-    answer(notice, warden::has_own_filter(thread) ? 0 : 1);  // the same
+    answer(notice, warden::has_own_filter(thread) ? 0 : 1);  // see shim/runtime/questions.h
   } else if (data.nr == shim::kOutsideIdCall) {
     answer(notice, outside_id(thread, static_cast<shim::Circle>(data.args[0]), data.args[1]));
   } else if (data.nr == SYS_getppid && data.args[0] == shim::kAskForOutsideParent) {

@@ -7,7 +7,7 @@
 namespace keyspan::sysv {
 
 bool in_group(const Credentials& who, uint32_t gid) {
-  return who.gid == gid || std::ranges::find(who.groups, gid) != who.groups.end();
+  return who.fs_gid.value_or(who.gid) == gid || std::ranges::find(who.groups, gid) != who.groups.end();
 }
 
 bool permits(const Header& object, const Credentials& who, uint32_t wanted) {

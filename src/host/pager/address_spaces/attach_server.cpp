@@ -49,7 +49,6 @@ void AttachServer::accept_one() {
   Connection& connection = connections_[id];
   connection.socket = std::move(socket);
   connection.uid = peer.uid;
-  connection.host_pid = peer.pid;
   try {
     connection.watch =
         wiring_.loop.watch(connection.socket.get(), EPOLLIN, [this, id](uint32_t) { receive(id); });
@@ -96,7 +95,6 @@ void AttachServer::handle(ConnectionId id, const Request& request, os::Fd& descr
     return error != 0 ? reply(id, -error) : attach(id, request);
   }
   if (request.verb == Verb::Mapped && connection.promise) return mapped(id, *space, request);
-  if (request.verb == Verb::Zero || request.verb == Verb::ClearLost) return zero(id, *space, request);
   if (request.verb == Verb::Wake) return wake(id, *space, request);
   if (request.verb != Verb::Cancel) return close(id);
   break_promise(connection);
@@ -181,28 +179,29 @@ void AttachServer::mapped(ConnectionId id, Space& space, const Request& request)
   wiring_.server->when_settled([this, id] { reply(id, 0); });  // SHM_REMAP may have detached something
 }
 
-void AttachServer::zero(ConnectionId id, Space& space, const Request& request) {
-  const Mapping* mapping = space.layout().find(request.address);
-  if (mapping == nullptr) return reply(id, 0);  // past the segment's end
-  if (mapping->read_only) return reply(id, -EACCES);
+void AttachServer::zero(uint32_t uid, const Request& request, const std::function<void(int)>& done) {
+  Space* space = spaces_.find(request.token);
+  if (space == nullptr) return done(EINVAL);
+  const Mapping* mapping = space->layout().find(request.address);
+  if (mapping == nullptr) return done(0);  // past the segment's end
+  if (mapping->read_only) return done(EACCES);
   const pages::PageRange range =
       overlap({mapping->page_at(request.address), request.length / kPageSize}, {0, mapping->segment_pages});
-  if (range.count == 0) return reply(id, 0);
+  if (range.count == 0) return done(0);
   // Each may go to every page shard, and outlives its connection.
-  const uint32_t uid = connections_.at(id).uid;
-  if (zeroing_.count(uid) >= kMaxZeroingPerUser) return reply(id, -EAGAIN);
+  if (zeroing_.count(uid) >= kMaxZeroingPerUser) return done(EAGAIN);
   zeroing_.insert(uid);
   const pages::SegmentId segment = mapping->segment;
   segments_.hold(segment);
-  const auto finish = [this, id, uid, segment](int result) {
+  const auto finish = [this, done, uid, segment](int error) {
     zeroing_.extract(uid);
     if (!segments_.in_use(segment)) return;
     segments_.release(segment);
-    reply(id, result);
+    done(error);
   };
   if (request.verb == Verb::Zero) {
-    return wiring_.cache->zero(segment, range, std::bind_front(&AttachServer::is_alive, this, id),
-                               [finish](bool whole) { finish(whole ? 0 : -EAGAIN); });
+    return wiring_.cache->zero(
+        segment, range, [] { return true; }, [finish](bool whole) { finish(whole ? 0 : EAGAIN); });
   }
   wiring_.cache->clear_lost(
       segment, [this, finish, uid, segment, shmid = segments_.shmid(segment)](const pages::Report& report) {
@@ -210,15 +209,8 @@ void AttachServer::zero(ConnectionId id, Space& space, const Request& request) {
           spdlog::warn("user {} cleared {} lost pages of segment {}, and its pages at {} lost shards", uid,
                        report.lost_pages, shmid, report.cleared_shards);
         }
-        wiring_.route_revival(segment, std::bind_front(finish, report.lost_shards == 0 ? 0 : -EIO));
+        wiring_.route_revival(segment, std::bind_front(finish, report.lost_shards == 0 ? 0 : EIO));
       });
-}
-
-// The space shows an exec. Another process may share it, and so keep it after an exit.
-bool AttachServer::is_alive(ConnectionId id) {
-  const auto connection = connections_.find(id);
-  Space* space = connection != connections_.end() ? spaces_.find(connection->second.space) : nullptr;
-  return space != nullptr && space->alive() && !programs::proc::has_ended(connection->second.host_pid);
 }
 
 void AttachServer::wake(ConnectionId id, Space& space, const Request& request) {

@@ -23,6 +23,9 @@ class AttachServer final : private sysv::Waiter {
   // Takes connections again, after running out of descriptors.
   void sweep() { listening_.set_events(EPOLLIN); }
 
+  // A programs::PagerCall, for Zero and ClearLost.
+  void zero(uint32_t uid, const Request& request, const std::function<void(int error)>& done);
+
   void end();
 
  private:
@@ -41,7 +44,6 @@ class AttachServer final : private sysv::Waiter {
     os::ForeignFd socket;
     os::EventLoop::Watch watch;
     uint32_t uid = 0;
-    pid_t host_pid = 0;
     AddressSpaceId space{};
     bool busy = false;  // a request is unanswered
     std::optional<Promise> promise;
@@ -62,8 +64,6 @@ class AttachServer final : private sysv::Waiter {
   std::optional<programs::Identity> identify(ConnectionId id, const Request& request);
   void attach(ConnectionId id, const Request& request);
   void mapped(ConnectionId id, Space& space, const Request& request);
-  void zero(ConnectionId id, Space& space, const Request& request);
-  bool is_alive(ConnectionId id);
   void wake(ConnectionId id, Space& space, const Request& request);
   void break_promise(Connection& connection);
   void reply(ConnectionId id, int64_t value, int descriptor = -1, std::string_view reason = {});

@@ -32,7 +32,7 @@ constexpr uint64_t kAlignmentCheckFlag = 1 << 18;
 
 // If the held thread has a fatal signal pending, blocks all others, so that no handler can save it.
 bool doom(pid_t thread) {
-  const uint64_t fatal = programs::proc::fatal_signals(thread);
+  const uint64_t fatal = programs::proc::due_signals(thread).fatal;
   const uint64_t others = ~fatal;
   return fatal != 0 && ptrace(PTRACE_SETSIGMASK, thread, sizeof(others), &others) == 0;
 }

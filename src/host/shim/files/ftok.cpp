@@ -51,11 +51,11 @@ struct ClusterKey {
 constexpr char kRecordLost[] =
     "the cluster has lost a shard, so ftok's key may differ from one that it gave before for ";
 
-ClusterKey key_of_path(const Sighting& file, uint32_t own_key, SignalHold& signals) {
+ClusterKey key_of_path(const Sighting& file, uint32_t own_key) {
   for (const uint64_t given : given_keys.values()) {
     if (const uint64_t key = given ^ tag_of(file); key <= kFileKeyMask) return {static_cast<long>(key)};
   }
-  const auto ask = [&](const sysv::Memo& memo) { return ask_cluster(memo, signals); };
+  const auto ask = [&](const sysv::Memo& memo) { return ask_cluster(memo); };
   const sysv::PathKey found = sysv::PathKeySearch(file, ask).run(own_key);
   if (found.error == EIDRM) return {own_key};  // a removed key space has no object under any key
   if (found.error == ENOSPC) {
@@ -77,8 +77,8 @@ ClusterKey key_of_path(const Sighting& file, uint32_t own_key, SignalHold& signa
   return {found.key, found.record_lost ? kRecordLost : nullptr};
 }
 
-ClusterKey key_of(const Sighting& file, SignalHold& signals) {
-  const long bits = ask_cluster(file, signals);
+ClusterKey key_of(const Sighting& file) {
+  const long bits = ask_cluster(file);
   if (bits == -ENOTUNIQ) {
     return {
         bits,
@@ -93,7 +93,7 @@ ClusterKey key_of(const Sighting& file, SignalHold& signals) {
   }
   if (bits < 0) return {bits};
   ClusterKey result{formula(file.inode, bits)};
-  if (file.reach == Sighting::Reach::Local && file.path != 0) result = key_of_path(file, result.key, signals);
+  if (file.reach == Sighting::Reach::Local && file.path != 0) result = key_of_path(file, result.key);
   if (result.key >= 0 && bits >= Sighting::kRecordLost) result.doubt = kRecordLost;
   return result;
 }
@@ -106,22 +106,20 @@ bool shows_inode(uint32_t key, const Sighting& file) {
 }
 
 // True if ftok would have had to depart from its formula for this file.
-[[gnu::noinline]] bool is_contested(const Clue& clue, SignalHold& signals) {
+[[gnu::noinline]] bool is_contested(const Clue& clue) {
   Sighting whole;
   const long error =
       clue.path[0] != '\0' ? sight_by_name(clue.folder, clue.path, whole) : sight(clue.folder, "", whole);
   const bool is_still_there =
       error == 0 && whole.inode == clue.sighting.inode && whole.device == clue.sighting.device;
-  const ClusterKey found = key_of(is_still_there ? whole : clue.sighting, signals);
+  const ClusterKey found = key_of(is_still_there ? whole : clue.sighting);
   return found.doubt != nullptr || found.key != formula(clue.sighting.inode, clue.sighting.number);
 }
 
-constinit thread_local key_t exempt_key = IPC_PRIVATE;
-
 bool may_be_own(key_t key) {
-  return key != IPC_PRIVATE && key != exempt_key &&
-         std::ranges::none_of(given_keys.values(),
-                              [&](uint64_t given) { return ((given ^ key) & kFileKeyMask) == 0; });
+  return key != IPC_PRIVATE && std::ranges::none_of(given_keys.values(), [&](uint64_t given) {
+           return ((given ^ key) & kFileKeyMask) == 0;
+         });
 }
 
 void warn_once(const char* path) {
@@ -145,14 +143,11 @@ void note_stat(const FileName& name, const struct statx& file, const devices::Pl
   if (length < sizeof(clue.path)) std::memcpy(clue.path, name.path, length + 1);
 }
 
-void exempt_from_review(key_t key) { exempt_key = key; }
-
-void review_key(key_t key, SignalHold& signals) {
+void review_key(key_t key) {
   if (!may_be_own(key)) return;
   const size_t count = std::min<size_t>(clues_noted.exchange(0), std::size(clues));
   for (size_t i = 0; i < count && !has_warned; ++i) {
-    if (shows_inode(key, clues[i].sighting) && is_contested(Clue(clues[i]), signals))
-      warn_once(clues[i].path);
+    if (shows_inode(key, clues[i].sighting) && is_contested(Clue(clues[i]))) warn_once(clues[i].path);
   }
 }
 
@@ -171,8 +166,7 @@ long stat_for_ftok(const char* path, struct stat& file) {
   if (const long error = marked(SYS_stat, path, &file)) return error;
   if (const long error = enroll()) return error;
   if (const long error = sight_by_name(AT_FDCWD, path, sighting)) return error;
-  SignalHold signals;
-  const auto [key, doubt] = key_of(sighting, signals);
+  const auto [key, doubt] = key_of(sighting);
   if (doubt != nullptr) warn(doubt, path);
   if (key < 0) return key;
   file.st_ino = key & 0xffff;

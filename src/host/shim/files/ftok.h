@@ -5,7 +5,6 @@
 #include <sys/stat.h>
 
 #include "shim/files/devices.h"
-#include "shim/signals/signal_hold.h"
 
 namespace keyspan::shim {
 
@@ -18,12 +17,9 @@ void note_stat(const FileName& name, const struct statx& file, const devices::Pl
 
 // Before semget, msgget or shmget: warns if the key seems to come from a file that ftok would treat
 // otherwise.
-void review_key(key_t key, SignalHold& signals);
+void review_key(key_t key);
 
 // After one that found no object: warns if another node may have made another key from the same file.
 void review_unknown_key(key_t key, bool is_inline);
-
-// For a key that the shim has made, and this thread is about to use.
-void exempt_from_review(key_t key);
 
 }  // namespace keyspan::shim

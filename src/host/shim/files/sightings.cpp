@@ -35,13 +35,8 @@ std::string_view real_path(int descriptor, const char* given, char (&buffer)[PAT
 }
 
 template <class Request>
-long ask(const Request& request, SignalHold& signals) {
-  Seat* seat = take_seat(Need::Essential);
-  if (seat == nullptr) return -ENOMEM;
-  seat->slot->frame = {.op = programs::Op::Ftok, .length = sizeof(request)};
-  std::memcpy(seat->slot->data(), &request, sizeof(request));
-  Exchange(*seat, signals).run();
-  return seat->slot->frame.result;
+long ask(const Request& request) {
+  return tell_agent({.op = programs::Op::Ftok, .length = sizeof(request)}, &request, Need::Essential);
 }
 
 }  // namespace
@@ -90,8 +85,8 @@ long sight_by_name(int folder, const char* path, Sighting& sighting) {
   return error;
 }
 
-long ask_cluster(const Sighting& sighting, SignalHold& signals) { return ask(sighting, signals); }
+long ask_cluster(const Sighting& sighting) { return ask(sighting); }
 
-long ask_cluster(const sysv::Memo& memo, SignalHold& signals) { return ask(memo, signals); }
+long ask_cluster(const sysv::Memo& memo) { return ask(memo); }
 
 }  // namespace keyspan::shim

@@ -3,7 +3,6 @@
 // Describes a file of this machine to the cluster.
 
 #include "shim/files/devices.h"
-#include "shim/signals/signal_hold.h"
 #include "sysv/files/memo.h"
 #include "sysv/files/sighting.h"
 
@@ -17,7 +16,7 @@ long sight(int descriptor, const char* given, sysv::Sighting& sighting);
 long sight_by_name(int folder, const char* path, sysv::Sighting& sighting);
 
 // These return the answer of the request's shard, or -errno.
-long ask_cluster(const sysv::Sighting& sighting, SignalHold& signals);
-long ask_cluster(const sysv::Memo& memo, SignalHold& signals);
+long ask_cluster(const sysv::Sighting& sighting);
+long ask_cluster(const sysv::Memo& memo);
 
 }  // namespace keyspan::shim

@@ -5,6 +5,7 @@
 #include <pthread.h>
 
 #include <cstdarg>
+#include <utility>
 
 #include "shim/files/ftok.h"
 #include "shim/ipc/exchange.h"
@@ -22,76 +23,72 @@ long call(long number, Arguments... arguments) {
   return to_libc(perform({number, {(long)arguments...}}));
 }
 
-// A cancellation point. glibc signals a thread only if its cancellation is asynchronous. It is deferred again
-// before that signal's handler runs, so a call that has taken effect returns.
+// A cancellation point, made as glibc makes its own: it signals a thread only if its cancellation is
+// asynchronous.
 template <class... Arguments>
 long cancellable_call(long number, Arguments... arguments) {
   int type = 0;
-  long result = 0;
   pthread_setcanceltype(PTHREAD_CANCEL_ASYNCHRONOUS, &type);  // NOLINT(*-thread-canceltype-asynchronous)
-  {
-    SignalHold signals;
-    result = signals.around([&] {
-      const long attempt = perform_blocked({number, {(long)arguments...}}, signals);
-      pthread_setcanceltype(type, nullptr);
-      return attempt;
-    });
-  }
-  if (result == -EINTR) pthread_testcancel();
+  const long result = perform({number, {(long)arguments...}});
+  pthread_setcanceltype(type, nullptr);
   return to_libc(result);
+}
+
+// A set has at least as many values as a semget asked for, which often saves SETALL a trip.
+long exchange_call(Exchange& exchange, const SystemCall& call) {
+  const bool sets_all = call.number == SYS_semctl && static_cast<int32_t>(call.arguments[2]) == SETALL;
+  size_t values = 0;
+  for (OwnMemory memory;;) {
+    const long result = exchange.run([&](Seat& seat, programs::Frame& frame, programs::Output& output) {
+      programs::Marshal marshal(call, seat.limits, memory, frame, seat.slot->data());
+      const bool guesses =
+          sets_all && values == 0 && seat.last_set == static_cast<int32_t>(call.arguments[0]);
+      const size_t guess = std::exchange(seat.last_set_size, 0);
+      const long error = guesses && marshal.pack(guess) == 0 ? 0 : marshal.pack(values);
+      output = marshal.output();
+      return error;
+    });
+    if (!sets_all || result <= 0) return result;
+    values = result;
+  }
+}
+
+programs::Intent intent_of(const SystemCall& call) {
+  return programs::Intent::now(static_cast<int32_t>(call.arguments[0]));
+}
+
+long get(SystemCall call, const Visit* visit) {
+  if (call.number == SYS_shmget) call.arguments[2] &= ~sysv::kNamedSemaphore;  // Linux ignores that flag
+  review_key(call.arguments[0]);
+  Exchange exchange(Need::Essential, intent_of(call), visit);
+  const long id = exchange_call(exchange, call);
+  if (id == -ENOENT || exchange.detail() != 0) review_unknown_key(call.arguments[0], visit != nullptr);
+  if (Seat* seat = call.number == SYS_semget && id >= 0 ? own_seat() : nullptr) {
+    seat->last_set = id;
+    seat->last_set_size = call.arguments[1];
+  }
+  return id;
 }
 
 }  // namespace
 
-long perform_blocked(const SystemCall& call, SignalHold& signals) {
-  if (const std::optional<long> result = lock_within_limit(call, signals)) return *result;
-  SystemCall plain = call;
-  if (call.number == SYS_shmget) plain.arguments[2] &= ~sysv::kNamedSemaphore;  // Linux ignores that flag
-  return submit(plain, signals);
+long perform(const SystemCall& call, const Visit* visit) {
+  if (call.number == SYS_semget || call.number == SYS_msgget || call.number == SYS_shmget)
+    return get(call, visit);
+  if (const std::optional<long> result = lock_within_limit(call)) return *result;
+  Exchange exchange(Need::Essential, intent_of(call), visit);
+  return exchange_call(exchange, call);
 }
 
-long submit(const SystemCall& call, SignalHold& signals) {
-  const bool gets = call.number == SYS_semget || call.number == SYS_msgget || call.number == SYS_shmget;
-  if (gets) review_key(call.arguments[0], signals);
-  const auto intent = programs::Intent::now(static_cast<int32_t>(call.arguments[0]));
-  Seat* seat = take_seat(Need::Essential, intent);
-  if (seat == nullptr) return -ENOMEM;
-  seat->slot->began.store(intent.began, std::memory_order_relaxed);
-  seat->slot->site = programs::CallSite::here();
-  OwnMemory memory;
-  programs::Marshal marshal(call, seat->limits, memory, seat->slot->frame, seat->slot->data());
-  if (const long error = marshal.pack(); error != 0) {
-    seat->slot->announce({});
-    return error;
-  }
-  Exchange exchange(*seat, signals);
-  for (;;) {
-    exchange.run();
-    const long result = marshal.unpack();
-    if (result == programs::kHandleFirst) return result;
-    if (gets && (result == -ENOENT || seat->slot->frame.number != 0))
-      review_unknown_key(call.arguments[0], signals.is_for_tracer());
-    // After a stop, semop fails but the message calls start again.
-    const bool restarts =
-        result == -EINTR && seat->slot->frame.op != programs::Op::Semop && !exchange.handler_is_due();
-    if (result != programs::kResubmit && !restarts) return result;
-  }
-}
-
-long perform(const SystemCall& call) {
-  SignalHold signals;
-  return signals.around([&] { return perform_blocked(call, signals); });
+long submit(const SystemCall& call) {
+  Exchange exchange(Need::Essential, intent_of(call));
+  return exchange_call(exchange, call);
 }
 
 std::optional<shmid_ds> status_of(long id) {
   shmid_ds status{};
   if (perform({SYS_shmctl, {id, IPC_STAT, reinterpret_cast<long>(&status)}}) != 0) return std::nullopt;
   return status;
-}
-
-long perform_for_tracer(Visit& visit) {
-  SignalHold signals(visit.signal_mask, visit.signal, visit.has_yielded);
-  return signals.around([&] { return perform_blocked(visit.call, signals); });
 }
 
 KS_EXPORT int semget(key_t key, int count, int flags) noexcept { return call(SYS_semget, key, count, flags); }

@@ -1,124 +1,149 @@
 #include "shim/ipc/exchange.h"
 
-#include <ctime>
+#include <cstring>
 
-#include "shim/process/process.h"
 #include "shim/runtime/agent.h"
+#include "shim/signals/due_signals.h"
 
 namespace keyspan::shim {
 namespace {
 
-using programs::kWakeSignal;
-using programs::Progress;
+using programs::Frame;
+using programs::kLargestOutput;
+using programs::Op;
+using programs::Output;
 
-// For a wake signal that could not be sent, and for a signal that kills while the home is out of reach.
-constexpr timespec kLongestSleep{1, 0};
-constexpr timespec kNoWait{0, 0};
+// On Linux a thread uses no processor time while it sleeps, so the shim's own must end no sleep.
+constexpr SignalSet kForProcessorTime = signal_bit(SIGPROF) | signal_bit(SIGVTALRM) | signal_bit(SIGXCPU);
 
-bool is_wake_signal(const siginfo_t& info) {
-  return info.si_signo == kWakeSignal && info.si_code == SI_QUEUE &&
-         info.si_value.sival_int == programs::kWakeValue;
+// The call's effect is unknown, so no answer would be right.
+[[noreturn]] void die_in_call() {
+  warn("this program is killed, since its node can no longer finish its call; see the agent's log");
+  for (;;) marked(SYS_kill, raw(SYS_getpid), SIGKILL);
+}
+
+// The start comes last, so a handler that jumps finds no message rather than a part of one.
+[[gnu::noinline]] long fetch_overflow(programs::Ticket ticket, uintptr_t address) {
+  Exchange measure(Need::Essential);
+  const long result = measure.run([&](Seat&, Frame& frame, Output&) {
+    frame = {.op = Op::Measure, .id = ticket};
+    return 0;
+  });
+  for (uint64_t end = measure.detail(); end > 0;) {
+    const uint64_t start = end - std::min(end, kLargestOutput);
+    const long error = Exchange(Need::Essential).run([&](Seat&, Frame& frame, Output& output) {
+      frame = {.op = Op::Fetch, .id = ticket, .size = start};
+      output = {address + start, end - start};
+      return 0;
+    });
+    if (error != 0) return error;
+    end = start;
+  }
+  return result;
 }
 
 }  // namespace
 
-void Exchange::run() {
-  do {
-    submit();
-    if (slot_.frame.result == programs::kRenewSlot)
-      slot_.frame.result = renew_slot(seat_) ? programs::kResubmit : -ENOMEM;
-  } while (slot_.frame.result == programs::kResubmit);
-}
-
-void Exchange::submit() {
-  slot_.attention.store(signals_.handler_is_due() ? signal_bits(true) : 0, std::memory_order_relaxed);
-  slot_.progress.store(Progress::Polling, std::memory_order_relaxed);
-  slot_.submitted.fetch_add(1);
-  ring();
-  while (!poll_briefly()) {
-    Progress polling = Progress::Polling;
-    if (!slot_.progress.compare_exchange_strong(polling, Progress::Sleeping)) break;
-    sleep();
-    if (slot_.progress.load() != Progress::Polling) break;
-  }
-  slot_.progress.store(Progress::Polling, std::memory_order_relaxed);  // it has outlived the call
-  signals_.act_by_default();
-}
-
-void Exchange::ring() {
-  seat_.bell->mark(seat_.index);
-  uint32_t sleep = seat_.bell->asleep.load();
-  if (sleep == 0) return;
-  if (!ring_doorbell()) return seat_.bell->unrung.store(1);
-  // Only now, so that no one else relies on a thread that was stopped before it rang.
-  seat_.bell->asleep.compare_exchange_strong(sleep, 0);
-}
-
-// Waking a thread costs more than a quick call does. True if the result has come.
-bool Exchange::poll_briefly() {
-  const auto allowed = [&] { return seat_.bell->polling.load(std::memory_order_relaxed) != 0; };
-  if (!allowed() || !seat_.polls.take_chance()) return false;
-  for (const int64_t end = monotonic_nanoseconds() + programs::kPollNanoseconds;
-       monotonic_nanoseconds() < end; raw(SYS_sched_yield)) {
-    if (slot_.progress.load(std::memory_order_acquire) != Progress::Polling) {
-      seat_.polls.on_hit();
-      return true;
-    }
-    if (!allowed()) return false;
-  }
-  seat_.polls.on_miss();
-  return false;
-}
-
-// While it sleeps here the kernel treats the thread as if the wanted signals were unblocked, so it picks the
-// same thread for a signal as it would in the real call.
-void Exchange::sleep() {
+Seat* Exchange::begin() {
   for (;;) {
-    siginfo_t info{};
-    const long taken = signals_.take(info, kLongestSleep, signal_bit(kWakeSignal));
-    if (taken > 0 && is_wake_signal(info)) {
-      if (slot_.progress.load() != Progress::Sleeping) return;
-    } else if (taken > 0) {
-      on_signal(info);
-    } else if (taken == -EINTR && is_single_threaded()) {
-      // A stop. Among several threads, it may only be that another took the signal that woke this one.
-      ask_for_attention(programs::kDisturbed);
-    } else if (taken == -EAGAIN) {
-      signals_.act_by_default();
+    Seat* seat = own_seat();
+    file_ = borrowed_ ? borrowed_->get() : kept_call_file();
+    if (seat == nullptr || file_ < 0) {
+      if (prepare()) continue;
+      return nullptr;
     }
-    if (slot_.progress.load() == Progress::DoneWithoutSignal) return;
-    if (slot_.closed.load() != 0) die("the agent dropped a call under way; see its log");
+    ticket_ = seat->last_ticket = seat->last_ticket % UINT8_MAX + 1;
+    seat->slot->ticket.store(ticket_, std::memory_order_relaxed);
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    return seat;
   }
 }
 
-void Exchange::on_signal(const siginfo_t& info) {
-  signals_.accept(info, [this](bool has_handler) { ask_for_attention(signal_bits(has_handler)); });
+// This waits for the agent, so a signal that comes meanwhile counts as ending the call's sleep.
+[[gnu::noinline]] bool Exchange::prepare() {
+  borrowed_.reset();
+  {
+    const SignalsBlocked blocked;
+    if (take_seat(need_, intent_) == nullptr) return false;
+    const SignalSet program_mask = visit_ != nullptr ? visit_->signal_mask : blocked.before();
+    handled_ |= intent_.began != 0 && is_handler_due(program_mask | kForProcessorTime);
+  }
+  return kept_call_file() >= 0 || borrowed_.emplace().get() >= 0;
 }
 
-// A call yields only once, or a stream of signals could keep it from ever taking anything.
-uint32_t Exchange::signal_bits(bool has_handler) const {
-  return programs::kSignalled | (has_handler && !signals_.has_yielded() ? programs::kHandlerDue : 0);
+// After the ioctl the slot may be gone, since a handler may have forked.
+std::optional<long> Exchange::submit(Seat& seat, Frame frame, Output output) {
+  if (programs::gives_outcome(frame.op)) output = {reinterpret_cast<uintptr_t>(&outcome_), sizeof(outcome_)};
+  const bool sleeps_in_visit = visit_ != nullptr && programs::may_sleep(frame.op);
+  frame.handled = handled_ || signal_was_first_;
+  seat.slot->began.store(intent_.began, std::memory_order_relaxed);
+  seat.slot->site = programs::CallSite::here();
+  seat.slot->frame = frame;
+  const uint32_t command = programs::ioctl_command(ticket_, std::min(output.size, kLargestOutput));
+  const long returned = sleeps_in_visit
+                            ? raw(kLeaveCall, file_, command, kOnlyToCall, output.address, !has_waited_)
+                            : raw(SYS_ioctl, file_, command, output.address);
+  has_waited_ = true;
+  if (sleeps_in_visit && returned == -EAGAIN) {
+    signal_was_first_ = !handled_ && is_handler_due(visit_->signal_mask);
+    return std::nullopt;
+  }
+  if (programs::is_answer(returned)) return on_answer(programs::from_answer(returned), output);
+  switch (returned) {
+    case -EINTR:
+      return on_interruption();
+    case programs::kResubmit:  // the kernel's own code, if the thread had no signal after all
+      return std::nullopt;
+    case -EFAULT:
+    case -ENOMEM:
+      return returned;
+    case -ECONNABORTED:
+    case -ENOTCONN:
+      die_in_call();
+    default:
+      forget_call_file(file_, returned);
+      borrowed_.reset();
+      return std::nullopt;
+  }
 }
 
-void Exchange::ask_for_attention(uint32_t why) {
-  slot_.attention.fetch_or(why);
-  ring();
+std::optional<long> Exchange::on_answer(long result, const Output& output) {
+  switch (result) {
+    case 0:
+      return outcome_.value;
+    case programs::kNoSlot:
+      give_up_slot();
+      [[fallthrough]];
+    case programs::kResubmit:
+      return std::nullopt;
+    case programs::kHandleFirst:
+      handled_ = true;
+      return visit_ != nullptr ? std::optional(result) : std::nullopt;
+    case programs::kOverflow:
+      return fetch_overflow(ticket_, output.address);
+    default:
+      return result == -EINTR && signal_was_first_ ? programs::kResubmit : result;
+  }
 }
 
-bool Exchange::handler_is_due() {
-  siginfo_t info{};
-  while (!signals_.handler_is_due() && signals_.take(info, kNoWait) > 0) on_signal(info);
-  signals_.act_by_default();
-  return signals_.handler_is_due();
+// The agent has asked for a restart unless a handler runs. In a visit, none has had the chance.
+std::optional<long> Exchange::on_interruption() {
+  if (visit_ != nullptr && !is_handler_due(visit_->signal_mask)) {
+    unblock_unhandled(visit_->signal_mask);
+    return std::nullopt;
+  }
+  const Seat* seat = own_seat();
+  if (seat == nullptr || seat->slot->parked.load() == 0) return -EINTR;
+  handled_ = true;
+  return std::nullopt;
 }
 
-long tell_agent(const programs::Frame& frame) {
-  SignalHold signals;
-  Seat* seat = take_seat(Need::Optional);
-  if (seat == nullptr) return -ENOMEM;
-  seat->slot->frame = frame;
-  Exchange(*seat, signals).run();
-  return seat->slot->frame.result;
+long tell_agent(const Frame& frame, const void* data, Need need) {
+  return Exchange(need).run([&](Seat& seat, Frame& own, Output&) {
+    own = frame;
+    if (data != nullptr) std::memcpy(seat.slot->data(), data, frame.length);
+    return 0;
+  });
 }
 
 }  // namespace keyspan::shim

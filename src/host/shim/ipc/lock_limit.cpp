@@ -5,6 +5,7 @@
 
 #include "shim/ipc/calls.h"
 #include "shim/runtime/agent.h"
+#include "shim/signals/signals_blocked.h"
 
 namespace keyspan::shim {
 namespace {
@@ -34,15 +35,15 @@ void back_off(int tries) {
 
 }  // namespace
 
-std::optional<long> lock_within_limit(const programs::SystemCall& call, SignalHold& signals) {
+std::optional<long> lock_within_limit(const programs::SystemCall& call) {
   if (call.number != SYS_shmctl || static_cast<int>(call.arguments[1]) != SHM_LOCK) return std::nullopt;
   const uint64_t limit = lock_limit();
   if (limit == UINT64_MAX) return std::nullopt;
 
-  signals.stop_yielding();  // a step that gave way to a handler would be left out
-  shmid_ds status{};        // larger than the limits
+  const SignalsBlocked blocked{SignalsBlocked::OnlyHandled()};
+  shmid_ds status{};  // larger than the limits
   const auto control = [&](long id, long command) {
-    return submit({SYS_shmctl, {id, command, reinterpret_cast<long>(&status)}}, signals);
+    return submit({SYS_shmctl, {id, command, reinterpret_cast<long>(&status)}});
   };
   const uid_t user = raw(SYS_geteuid);
   const auto is_own = [&] { return status.shm_perm.uid == user || status.shm_perm.cuid == user; };

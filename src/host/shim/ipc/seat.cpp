@@ -1,19 +1,17 @@
 #include "shim/ipc/seat.h"
 
 #include <elf.h>
-#include <linux/capability.h>
 #include <sys/mman.h>
 #include <sys/sem.h>
 
 #include <algorithm>
-#include <bit>
-#include <climits>
 #include <cstring>
 #include <ctime>
 #include <utility>
 
 #include "abi/entry_protocol.h"
 #include "abi/image_secret.h"
+#include "shim/ipc/exchange.h"
 #include "shim/runtime/agent.h"
 #include "shim/runtime/descriptors.h"
 #include "shim/runtime/kernel.h"
@@ -25,7 +23,6 @@
 namespace keyspan::shim {
 namespace {
 
-using programs::Bell;
 using programs::Slot;
 
 constexpr char kShortage[] =
@@ -37,46 +34,15 @@ struct Seats {
   std::atomic<uint64_t> image;
   std::atomic<uint32_t> used;  // no seat at or after this place has ever been taken
   std::atomic<uint32_t> swept;
+  std::atomic<uint16_t> hints[256];  // places, by the tid's last byte
   Seat all[programs::kMaxSlotsPerProcess];
 };
 
 constinit WipedOnFork<Seats> the_seats;
-constinit thread_local uint32_t last_place = 0;  // only a hint
-constinit thread_local bool has_called = false;
-constinit thread_local bool was_turned_away = false;  // in take_seat, and not for a shortage
-
-// The agent checks the credentials at every call. This digest only says when to ask for a new slot before
-// calling, so that the call does not sleep unannounced.
-uint64_t digest_credentials() {
-  uint64_t digest = 0;
-  const auto mix = [&](uint64_t value) { digest = std::rotl((digest ^ value) * 0x9e3779b97f4a7c15, 29) + 1; };
-  uid_t real = 0, effective = 0, saved = 0;
-  raw(SYS_getresuid, &real, &effective, &saved);
-  mix(uint64_t{real} << 32 | effective);
-  mix(raw(SYS_getegid));
-  const auto mix_groups = [&](gid_t* groups, size_t room) {
-    const long count = raw(SYS_getgroups, room, groups);
-    mix(count);
-    for (long i = 0; i < count; ++i) mix(groups[i]);  // NOLINT(clang-analyzer-core.CallAndMessage)
-    return !failed(count);
-  };
-  if (gid_t few[256]; !mix_groups(few, std::size(few))) {
-    constexpr size_t kSize = NGROUPS_MAX * sizeof(gid_t);
-    const long all = map_own(kSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS);
-    if (!failed(all) && mix_groups(reinterpret_cast<gid_t*>(all), NGROUPS_MAX)) raw(SYS_munmap, all, kSize);
-  }
-  __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, 0};
-  __user_cap_data_struct capabilities[2] = {};
-  raw(SYS_capget, &header, capabilities);
-  mix(capabilities[0].effective);
-  return digest;
-}
 
 void unmap(Seat& seat) {
   if (seat.slot != nullptr) raw(SYS_munmap, seat.slot, sizeof(Slot) + seat.limits.capacity);
-  if (seat.bell != nullptr) raw(SYS_munmap, seat.bell, sizeof(Bell));
   seat.slot = nullptr;
-  seat.bell = nullptr;
 }
 
 // Threads end without a word, so each newcomer clears up after a few.
@@ -92,17 +58,24 @@ void sweep(Seats& seats, uint32_t count) {
   }
 }
 
-Seat* find_or_claim(Seats& seats, int32_t tid) {
-  // Read once: a process made with CLONE_VM shares its parent's thread-local storage.
-  if (Seat& hinted = seats.all[last_place]; hinted.tid.load() == tid) return &hinted;
+Seat* find(Seats& seats, int32_t tid) {
+  std::atomic<uint16_t>& hint = seats.hints[tid % std::size(seats.hints)];
+  if (Seat& hinted = seats.all[hint.load()]; hinted.tid.load() == tid) return &hinted;
   for (uint32_t place = 0; place < seats.used.load(); ++place) {
-    if (seats.all[place].tid.load() == tid) return &seats.all[last_place = place];
+    if (seats.all[place].tid.load() == tid) return &seats.all[hint = place];
   }
+  return nullptr;
+}
+
+bool has_slot(const Seat& seat) { return seat.slot != nullptr && seat.slot->closed.load() == 0; }
+
+Seat* find_or_claim(Seats& seats, int32_t tid) {
+  if (Seat* seat = find(seats, tid)) return seat;
   sweep(seats, 4);
   for (uint32_t place = 0; place < std::size(seats.all); ++place) {
     if (int32_t free = 0; !seats.all[place].tid.compare_exchange_strong(free, tid)) continue;
     for (uint32_t used = seats.used.load(); used <= place;) seats.used.compare_exchange_weak(used, place + 1);
-    return &seats.all[last_place = place];
+    return &seats.all[place];
   }
   warn("too many threads of this process make System V calls");
   return nullptr;
@@ -130,32 +103,32 @@ uint64_t image_of(Seats& seats) {
 }
 
 // Closes the descriptor.
-template <class T>
-T* map(int descriptor, size_t size) {
+Slot* map_slot(int descriptor, size_t size) {
   if (descriptor < 0) return nullptr;
   const long start = map_own(size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor);
   raw(SYS_close, descriptor);
   if (failed(start)) return nullptr;
   raw(SYS_madvise, start, size, MADV_DONTFORK);
-  return reinterpret_cast<T*>(start);
+  return reinterpret_cast<Slot*>(start);
 }
 
 bool ask_for_slot(Seat& seat, const programs::Hello& hello, Need need) {
   const bool essential = need == Need::Essential;
   unmap(seat);
   const DescriptorsBorrowed borrowed;
-  const int socket = (essential ? connect_to_agent : try_to_connect)(programs::kSocketName);
+  const int socket =
+      essential ? connect_to_agent(programs::kSocketName) : try_to_connect(programs::kSocketName);
   if (socket < 0) {
-    was_turned_away = !is_shortage(socket);
+    seat.was_turned_away = !is_shortage(socket);
     if (essential) warn(kShortage);
     return false;
   }
   programs::Welcome welcome;
-  int descriptors[2];
+  int memfd = -1;
   send_packet(socket, &hello, sizeof(hello));  // a refusal may be waiting even if this fails
-  const long size = receive_packet(socket, &welcome, sizeof(welcome), descriptors);
+  const long size = receive_packet(socket, &welcome, sizeof(welcome), {&memfd, 1});
   raw(SYS_close, socket);
-  was_turned_away = size == sizeof(welcome) && welcome.error != 0 && welcome.error != ENOMEM;
+  seat.was_turned_away = size == sizeof(welcome) && welcome.error != 0 && welcome.error != ENOMEM;
   if (!essential && (size != sizeof(welcome) || welcome.error != 0)) return false;
   if (size != sizeof(welcome)) die("the agent hung up; see its log, and start this program again");
   if (welcome.error != 0) {
@@ -164,15 +137,12 @@ bool ask_for_slot(Seat& seat, const programs::Hello& hello, Need need) {
     return false;
   }
   seat.pid = raw(SYS_getpid);
-  seat.index = welcome.slot;
   seat.limits = welcome.limits;
   seat.first_pid = welcome.first_pid;
   seat.pid_count = welcome.pid_count;
   seat.exit_semaphore = welcome.exit_semaphore;
-  seat.slot = map<Slot>(descriptors[0], sizeof(Slot) + welcome.limits.capacity);
-  seat.bell = map<Bell>(descriptors[1], sizeof(Bell));
-  if (seat.slot == nullptr || seat.bell == nullptr) {
-    unmap(seat);
+  seat.slot = map_slot(memfd, sizeof(Slot) + welcome.limits.capacity);
+  if (seat.slot == nullptr) {
     if (essential) warn(kShortage);
     return false;
   }
@@ -187,37 +157,25 @@ Seat* take_seat(Need need, programs::Intent intent) {
   const int32_t tid = raw(SYS_gettid);
   Seat* seat = all != nullptr ? find_or_claim(*all, tid) : nullptr;
   if (seat == nullptr) return nullptr;
-  if (!std::exchange(has_called, true)) unmap(*seat);  // it may be that of an earlier thread with this tid
-  const uint64_t credentials = digest_credentials();
-  if (seat->slot != nullptr && seat->slot->closed.load() == 0 && seat->credentials == credentials)
-    return seat;
-  seat->credentials = credentials;
-  return ask_for_slot(*seat, {.tid = tid, .image = image_of(*all), .intent = intent}, need) ? seat : nullptr;
+  if (!has_slot(*seat) && !ask_for_slot(*seat, {.tid = tid, .image = image_of(*all), .intent = intent}, need))
+    return nullptr;
+  const long error = need == Need::Essential ? keep_call_file() : 0;
+  if (error == 0) return seat;
+  if (!is_shortage(error))
+    die("this program has closed Keyspan's descriptor, and can get no other from ", warden::kNodeDirectory);
+  seat->slot->announce({});
+  warn(kShortage);
+  return nullptr;
 }
 
-bool renew_slot(Seat& seat) {
-  const programs::Frame& frame = seat.slot->frame;
-  const bool on_object = programs::names_object(frame.op);
-  const programs::Intent intent{on_object ? seat.slot->began.load() : 0, frame.id};
-  Seat fresh{};
-  if (!ask_for_slot(fresh, {.tid = seat.tid.load(), .image = own_image(), .intent = intent},
-                    on_object ? Need::Essential : Need::Optional)) {
-    return false;
-  }
-  fresh.slot->began.store(seat.slot->began.load());
-  fresh.slot->site = seat.slot->site;
-  fresh.slot->frame = frame;
-  std::memcpy(fresh.slot->data(), seat.slot->data(), std::min(frame.length, seat.limits.capacity));
-  const size_t size = sizeof(Slot) + seat.limits.capacity;
-  const bool moved =
-      !failed(raw(SYS_mremap, fresh.slot, size, size, MREMAP_MAYMOVE | MREMAP_FIXED, seat.slot));
-  if (moved) {
-    fresh.slot = nullptr;
-    std::swap(seat.bell, fresh.bell);
-    seat.index = fresh.index;
-  }
-  unmap(fresh);
-  return moved;
+Seat* own_seat() {
+  Seats* all = the_seats.if_made();
+  Seat* seat = all != nullptr ? find(*all, raw(SYS_gettid)) : nullptr;
+  return seat != nullptr && has_slot(*seat) ? seat : nullptr;
+}
+
+void give_up_slot() {
+  if (Seat* seat = own_seat()) seat->slot->closed.store(1);
 }
 
 uint64_t own_image() {
@@ -227,23 +185,27 @@ uint64_t own_image() {
 
 bool is_beyond_cluster() {
   const SignalsBlocked blocked;
-  was_turned_away = false;
-  return take_seat(Need::Optional) == nullptr && was_turned_away;
+  if (take_seat(Need::Optional) != nullptr) return false;
+  Seats* all = the_seats.if_made();
+  const Seat* seat = all != nullptr ? find(*all, raw(SYS_gettid)) : nullptr;
+  return seat != nullptr && seat->was_turned_away;
 }
 
 bool is_of_this_node(pid_t pid) {
-  const SignalsBlocked blocked;
-  const Seat* seat = take_seat(Need::Optional);
+  const Seat* seat = own_seat();
+  if (seat == nullptr) {
+    const SignalsBlocked blocked;
+    seat = take_seat(Need::Optional);
+  }
   return seat == nullptr || pid - seat->first_pid < seat->pid_count;
 }
 
-// The agent need not wake for this: it takes the mark along with any later call's.
 Announcement::Announcement(int32_t id) {
   const auto intent = programs::Intent::now(id);
   seat_ = take_seat(Need::Essential, intent);
   if (seat_ == nullptr) return;
   seat_->slot->announce(intent);
-  seat_->bell->mark(seat_->index);
+  tell_agent({.op = programs::Op::Announce}, nullptr, Need::Essential);
 }
 
 Announcement::~Announcement() {

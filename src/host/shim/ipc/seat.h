@@ -1,37 +1,38 @@
 #pragma once
 
-// Each calling thread's slot. Use these only while signals are blocked.
+// Each calling thread's slot. Use these, except own_seat, only while signals are blocked.
 
 #include "abi/slot.h"
-#include "base/back_off.h"
 
 namespace keyspan::shim {
 
 struct Seat {
   std::atomic<int32_t> tid;  // 0 if free; negative while its slot is being cleared away
   int32_t pid;
-  uint64_t credentials;  // a digest of those that the slot was given for
   programs::Slot* slot;  // null until the agent has given one
-  programs::Bell* bell;
-  uint32_t index;  // in the bell
   programs::CallLimits limits;
   uint32_t first_pid;  // the node's range
   uint32_t pid_count;
   uint16_t exit_semaphore;
-  BackOff polls;
+  bool was_turned_away;  // when it last asked for a slot, and not for a shortage
+  programs::Ticket last_ticket;
+  int32_t last_set;        // that a semget has given
+  uint32_t last_set_size;  // as that asked for
 };
 
 // A System V call cannot do without the agent. kill and wait can, for instance after chroot.
 enum class Need : uint8_t { Essential, Optional };
 
-// The calling thread's seat, with a slot that carries its present credentials. Null if resources are short.
-// If the agent is absent or refuses, an essential need ends the process, and an optional one quietly gets
-// null. If it must wait for a slot, it announces `intent` first.
+// The calling thread's seat, with a slot, and for an essential need a kept call file. Null if resources are
+// short. If the agent is absent or refuses, an essential need ends the process, and an optional one quietly
+// gets null. If it must wait for a slot, it announces `intent` first.
 Seat* take_seat(Need need, programs::Intent intent = {});
 
-// For a change of credentials that only the agent has seen. The new slot takes the old one's address and
-// call. If there is none to be had, the seat is as it was.
-bool renew_slot(Seat& seat);
+// Null unless it has a slot already. It waits for nothing, and uses no thread-local storage.
+Seat* own_seat();
+
+// So that the next call asks the agent for another.
+void give_up_slot();
 
 // Whether no agent will serve this thread, as in a nested namespace or a jail. A shortage is no such case.
 bool is_beyond_cluster();

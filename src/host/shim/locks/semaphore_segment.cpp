@@ -13,7 +13,6 @@
 #define XXH_NO_STDLIB
 #include <xxhash.h>
 
-#include "shim/files/ftok.h"
 #include "shim/ipc/calls.h"
 #include "shim/ipc/seat.h"
 #include "shim/memory/segment.h"
@@ -103,11 +102,7 @@ key_t SemaphoreSegment::key() const { return static_cast<key_t>(hash_ >> 32 | 1U
 size_t SemaphoreSegment::size() const { return sizeof(Contents) + (hash_ & 0xffff'ffff) % 4001; }
 
 long SemaphoreSegment::get(size_t size, int flags) const {
-  exempt_from_review(key());
-  SignalHold signals;
-  const programs::SystemCall call{SYS_shmget,
-                                  {key(), static_cast<long>(size), flags | sysv::kNamedSemaphore}};
-  return signals.around([&] { return submit(call, signals); });
+  return submit({SYS_shmget, {key(), static_cast<long>(size), flags | sysv::kNamedSemaphore}});
 }
 
 // Gives EINVAL for another's segment. IPC_STAT would ask every node that has the semaphore open.

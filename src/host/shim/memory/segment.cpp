@@ -7,7 +7,7 @@
 #include <atomic>
 
 #include "abi/attach_steps.h"
-#include "shim/ipc/seat.h"
+#include "shim/ipc/exchange.h"
 #include "shim/locks/local_locks.h"
 #include "shim/memory/foreign_code.h"
 #include "shim/memory/segment_door.h"
@@ -64,6 +64,8 @@ long detach_segment(const void* address) {
     raw(SYS_munmap, piece->start, piece->end - piece->start);
   }
   if (!segment) return -EINVAL;
+  // So that nobody sees the thread stop before the segment's home has heard.
+  tell_agent({.op = programs::Op::Detached});
   ring(pager::Bell::Release);  // the first answer may have been to another thread's earlier ring
   unmap_unused_views();
   return 0;

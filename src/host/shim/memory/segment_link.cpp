@@ -1,7 +1,7 @@
 #include "shim/memory/segment_link.h"
 
 #include "abi/attach_steps.h"
-#include "shim/ipc/seat.h"
+#include "shim/ipc/exchange.h"
 #include "shim/memory/segment_door.h"
 #include "shim/runtime/agent.h"
 #include "shim/runtime/process_lock.h"
@@ -59,6 +59,15 @@ long PagerLink::ask(pager::Request request, int send, int* received) {
 void PagerLink::hang_up() {
   if (socket_ >= 0) raw(SYS_close, socket_);
   socket_ = -1;
+}
+
+long ask_pager_held(pager::Request request) {
+  request.token = token();
+  for (;; pause_briefly()) {
+    const long result =
+        tell_agent({.op = programs::Op::Pager, .length = sizeof(request)}, &request, Need::Essential);
+    if (result != -EAGAIN) return result;
+  }
 }
 
 }  // namespace keyspan::shim

@@ -40,4 +40,7 @@ class PagerLink {
   bool answered_ = false;
 };
 
+// Makes a request as a call, so that it is whole even if the thread is killed. Returns 0 or -errno.
+long ask_pager_held(pager::Request request);
+
 }  // namespace keyspan::shim

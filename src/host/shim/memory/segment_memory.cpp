@@ -110,7 +110,7 @@ long advise_by_parts(uintptr_t start, uintptr_t end, Advise advise) {
 long remove_pages(uintptr_t start, uintptr_t end) {
   return advise_by_parts(start, end, [](uintptr_t from, uint64_t length, bool inside) -> long {
     if (inside && raw(SYS_msync, from, length, MS_ASYNC | MS_INVALIDATE) == -EBUSY) return -EINVAL;  // locked
-    return inside ? PagerLink().ask({.verb = pager::Verb::Zero, .address = from, .length = length})
+    return inside ? ask_pager_held({.verb = pager::Verb::Zero, .address = from, .length = length})
                   : marked(SYS_madvise, from, length, MADV_REMOVE);
   });
 }
@@ -158,7 +158,7 @@ long advise(uintptr_t start, size_t length, int advice) {
   }
   if (advice == MADV_REMOVE) return remove_pages(start, start + whole_pages(length));
   if (advice == pager::kAdviceClearLost)
-    return PagerLink().ask({.verb = pager::Verb::ClearLost, .address = start, .length = length});
+    return ask_pager_held({.verb = pager::Verb::ClearLost, .address = start, .length = length});
   if (advice == MADV_NORMAL || advice == MADV_RANDOM)
     return set_access_pattern(start, start + whole_pages(length), advice);
   if (advice == MADV_DODUMP) return allow_dump(start, start + whole_pages(length));

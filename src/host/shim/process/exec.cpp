@@ -150,7 +150,7 @@ void leave_with_shim(const Visit& visit) {
   size_t size = 0;
   for (Words word = environment; word != nullptr && *word != nullptr; ++word)
     size += sizeof(*word) + (sets_preloads(*word) ? std::strlen(*word) : 0);
-  if (size <= kRoom) with_shim(environment, [&](Words full) { leave(visit, std::nullopt, full); });
+  if (size <= kRoom) with_shim(environment, [&](Words full) { leave(std::nullopt, full); });
 }
 
 KS_EXPORT int execve(const char* path, Words arguments, Words environment) noexcept {

@@ -2,7 +2,6 @@
 
 #include "shim/process/process.h"
 
-#include <cxxabi.h>
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/stat.h>
@@ -66,11 +65,10 @@ long doubt_absence(long result) {
   return result;
 }
 
-// Lets the target's calls catch up before the signal ends or stops it.
+// On Linux a thread that has been sent a signal that ends or stops it is no waiter.
 long kill_here(pid_t pid, int signal) {
-  const bool called = programs::calls_for_truce(signal) && tell_agent({.op = Op::Signalling, .id = pid}) > 0;
   const long result = marked(SYS_kill, pid, signal);
-  if (called) tell_agent({.op = Op::Signalled});
+  if (result == 0 && programs::usually_halts(signal)) tell_agent({.op = Op::Signalled, .id = pid});
   return result;
 }
 
@@ -87,15 +85,9 @@ uint64_t count_threads() {
 
 constinit const char* single_threaded = nullptr;  // libc's flag, from glibc 2.32 on
 
-// An exit ends the other threads too. With no library named, this runs after every destructor.
-__attribute__((constructor)) void watch_exit() {
+__attribute__((constructor)) void find_thread_flag() {
   single_threaded =
       static_cast<const char*>(LoadedObject::find("__libc_single_threaded", LoadedObject::Among::All));
-  const auto call_truce = [](void*) {
-    if (is_enrolled() && !is_single_threaded())
-      tell_agent({.op = Op::Signalling, .id = static_cast<int32_t>(raw(SYS_getpid))});
-  };
-  abi::__cxa_atexit(call_truce, nullptr, nullptr);
 }
 
 }  // namespace
@@ -147,7 +139,6 @@ long send_signal(pid_t pid, int signal) {
   if (result == -ESRCH && pid < -1 && pid != INT32_MIN) {
     if (const std::optional<pid_t> group = outside_group_led_by(-pid)) return send_signal(-*group, signal);
   }
-  if (result == 0 && signal == SIGSTOP && pid > 1) tell_agent({.op = Op::Stopped, .id = pid});
   return result;
 }
 
@@ -232,7 +223,7 @@ void announce_clone(unsigned long flags) {
 }
 
 void settle(pid_t child, bool stopped) {
-  tell_agent({.op = stopped ? Op::Stopped : Op::Reaped, .id = child});
+  if (!stopped) tell_agent({.op = Op::Reaped, .id = child});
 }
 
 void settle_wait(const programs::SystemCall& call, long result) {

@@ -6,7 +6,6 @@ SECTIONS {
     __ehdr_start = .;
     LONG(keyspan_visit - ADDR(.text))
     LONG(keyspan_shortcut - ADDR(.text))
-    LONG(keyspan_first_thread - ADDR(.text))
     LONG(ADDR(.data) - ADDR(.text))
     LONG(ADDR(.bss) + SIZEOF(.bss) - ADDR(.text))
     KEEP(*(.text.keyspan_shortcut))
@@ -14,7 +13,7 @@ SECTIONS {
     __etext = .;
   }
   .rela.dyn : { *(.rela.*) }
-  .data ALIGN(4096) : { LONG(0) *(.data .data.* .got .got.plt) }
+  .data ALIGN(4096) : { QUAD(0) *(.data .data.* .got .got.plt) }
   .tdata : { *(.tdata .tdata.*) }
   .tbss : { *(.tbss .tbss.*) }
   .dynamic : { *(.dynamic) }

@@ -47,11 +47,4 @@ int __getpagesize() { return keyspan::shim::kPageSize; }
 int clock_gettime(clockid_t clock, timespec* time) {
   return keyspan::shim::raw(SYS_clock_gettime, clock, time);
 }
-
-// For a signal's handler, which learns only where it was called from.
-int getcontext(ucontext_t* context) {
-  context->uc_mcontext.gregs[REG_RIP] = reinterpret_cast<greg_t>(__builtin_return_address(0));
-  context->uc_mcontext.gregs[REG_RSP] = reinterpret_cast<greg_t>(__builtin_frame_address(0));
-  return 0;
-}
 }

@@ -38,29 +38,10 @@ keyspan_shortcut:
 
 namespace keyspan::shim {
 
-// For the process's first thread, in its visits too. No other thread comes this way.
-extern "C" {
-ResidentThread keyspan_first_thread;
-}
-
-namespace {
-
-void* exchange_thread_pointer(void* next) {
-  void* last = nullptr;
-  asm volatile("rdfsbase %0\n wrfsbase %1" : "=&r"(last) : "r"(next) : "memory");
-  return last;
-}
-
-}  // namespace
-
+// It keeps the program's thread pointer, for the sake of handlers. So nothing on its way may use thread-local
+// storage.
 extern "C" [[gnu::used]] long keyspan_take_shortcut(const programs::SystemCall& call) {
-  SignalHold signals;  // its handlers run with the program's thread pointer
-  return signals.around([&] {
-    void* programs = exchange_thread_pointer(&keyspan_first_thread.pointer);
-    const long result = perform_blocked(call, signals);
-    exchange_thread_pointer(programs);
-    return result;
-  });
+  return perform(call);
 }
 
 }  // namespace keyspan::shim

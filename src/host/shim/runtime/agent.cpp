@@ -28,20 +28,17 @@ sockaddr_un address_of(const char* name) {
   return address;
 }
 
-bool send_to_doorbell(std::span<iovec> parts) {
-  sockaddr_un address = address_of(programs::kDoorbellName);
-  const msghdr message{&address, sizeof(address), parts.data(), parts.size()};
+void send_to_log(std::span<iovec> parts) {
+  const SignalsBlocked blocked;
   const DescriptorsBorrowed borrowed;
-  const long socket = raw(SYS_socket, AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
-  if (failed(socket)) return false;
-  const long sent = raw(SYS_sendmsg, socket, &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+  const int socket = try_to_connect(programs::kSocketName);
+  if (socket < 0) return;
+  const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+  raw(SYS_sendmsg, socket, &message, MSG_DONTWAIT | MSG_NOSIGNAL);
   raw(SYS_close, socket);
-  return !failed(sent);
 }
 
 }  // namespace
-
-bool ring_doorbell() { return send_to_doorbell({}); }
 
 void warn(const char* text, const char* more) {
   char name[16] = {};
@@ -50,10 +47,9 @@ void warn(const char* text, const char* more) {
     raw(SYS_writev, STDERR_FILENO, line, std::size(line));
     return;
   }
-  const SignalsBlocked blocked;
   raw(SYS_prctl, PR_GET_NAME, name);
-  line[0] = part(name);
-  send_to_doorbell(std::span(line).first(std::size(line) - 1));
+  iovec entry[] = {part(programs::kLogMark), part(name), part(": "), part(text), part(more)};
+  send_to_log(entry);
 }
 
 void die(const char* text, const char* more) {

@@ -7,10 +7,6 @@
 
 namespace keyspan::shim {
 
-// Wakes the agent. False if it may sleep on, as after chroot or with no descriptor free. Signals must be
-// blocked.
-bool ring_doorbell();
-
 // Writes "keyspan: <text><more>" as one line to standard error, or to the agent's log if there is none.
 void warn(const char* text, const char* more = "");
 

@@ -11,9 +11,6 @@ namespace keyspan::shim {
 
 inline constexpr uint32_t kQuestionSize = 0x4b53'3f3f;
 
-// The pid whose processor time a POSIX timer counts, or 0 for the caller's. Negative if there is no answer.
-inline long ask_whose_time(int timer) { return persist(SYS_rt_sigaction, 0, timer, 0, kQuestionSize); }
-
 // The same, where a filter may allow only futex. It is a private wake that finds nobody.
 inline bool has_own_filter() {
   const uint32_t word = 0;

@@ -47,7 +47,7 @@ bool maps_second_shim(const SystemCall& call) {
 std::optional<long> before(Visit& visit) {
   const SystemCall& call = visit.call;
   const auto& [a, b, c, d, e, f] = call.arguments;
-  if (programs::is_marshalled(call.number)) return perform_for_tracer(visit);
+  if (programs::is_marshalled(call.number)) return perform(call, &visit);
   if (visit.for_ftok && (call.number == SYS_stat || (static_cast<int>(a) == AT_FDCWD && d == 0))) {
     const auto [path, file] = call.number == SYS_stat ? std::pair(a, b) : std::pair(b, c);
     return stat_for_ftok(reinterpret_cast<const char*>(path), *reinterpret_cast<struct stat*>(file));
@@ -143,14 +143,14 @@ void after(const SystemCall& call, long result) {
 
 }  // namespace
 
-void leave(const Visit& visit, std::optional<long> result, char* const* environment) {
-  raw(kLeaveCall, result.has_value(), result.value_or(0), visit.signal.si_signo, guard_flag(), environment);
+void leave(std::optional<long> result, char* const* environment) {
+  raw(kLeaveCall, result.has_value(), result.value_or(0), 0, guard_flag(), environment);
   die("the tracer is gone");
 }
 
 extern "C" [[noreturn]] void keyspan_visit(Visit& visit) {
-  // Any visit may wait for other nodes. A marshalled call sees to the program's signals itself.
-  if (!programs::is_marshalled(visit.call.number)) unblock_unhandled(visit.signal_mask);
+  // Any visit may wait for other nodes. A call that may sleep sees to the program's signals itself.
+  if (!programs::may_sleep(visit.call)) unblock_unhandled(visit.signal_mask);
   std::optional<long> result = visit.result;
   if (visit.moment == Visit::Moment::Before) {
     result = before(visit);
@@ -163,7 +163,7 @@ extern "C" [[noreturn]] void keyspan_visit(Visit& visit) {
   } else {
     after(visit.call, visit.result);
   }
-  leave(visit, result);
+  leave(result);
 }
 
 }  // namespace keyspan::shim

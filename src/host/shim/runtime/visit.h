@@ -9,7 +9,7 @@
 namespace keyspan::shim {
 
 // Makes kLeaveCall.
-[[noreturn]] void leave(const Visit& visit, std::optional<long> result, char* const* environment = nullptr);
+[[noreturn]] void leave(std::optional<long> result, char* const* environment = nullptr);
 
 // Ends the visit before an exec, which then preloads the shim. Returns if that cannot or must not be.
 void leave_with_shim(const Visit& visit);

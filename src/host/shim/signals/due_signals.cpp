@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <bit>
 #include <optional>
 #include <string_view>
 
@@ -73,12 +74,6 @@ std::optional<SignalSet> left_to_this_thread() {
                                                                                           : std::nullopt;
 }
 
-SignalSet pending_under(SignalSet program_mask) {
-  SignalSet pending = 0;
-  raw(SYS_rt_sigpending, &pending, sizeof(pending));
-  return pending & ~program_mask;
-}
-
 SignalSet claim_one(SignalSet wanted) {
   const timespec at_once{};
   siginfo_t info{};
@@ -87,7 +82,11 @@ SignalSet claim_one(SignalSet wanted) {
   return signal_bit(info.si_signo);
 }
 
-}  // namespace
+SignalSet pending_under(SignalSet program_mask) {
+  SignalSet pending = 0;
+  raw(SYS_rt_sigpending, &pending, sizeof(pending));
+  return pending & ~program_mask;
+}
 
 // Nothing shows which thread the kernel has woken for a signal. If none comes for it, that was this one, as
 // for the end of its own child.
@@ -103,6 +102,18 @@ SignalSet claim_due_signals(SignalSet program_mask) {
     if (const SignalSet wanted = pending & left.value_or(0)) return claim_one(wanted);
     patience -= left ? kPausesForShim / kPauses : 1;
   }
+}
+
+}  // namespace
+
+// It claims no other signal: SIGCONT could not cancel a stop that had been taken.
+bool is_handler_due(SignalSet program_mask) {
+  SignalSet handled = 0;
+  for (SignalSet pending = pending_under(program_mask); pending != 0; pending &= pending - 1) {
+    const int signal = std::countr_zero(pending) + 1;
+    if (SignalAction::of(signal).has_handler()) handled |= signal_bit(signal);
+  }
+  return handled != 0 && claim_due_signals(~handled) != 0;
 }
 
 }  // namespace keyspan::shim

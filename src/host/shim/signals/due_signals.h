@@ -4,8 +4,8 @@
 
 namespace keyspan::shim {
 
-// For a thread that has blocked more than `program_mask`: the pending signals that Linux would have given to
-// it. Those for the whole process become its own, so no other thread can take them.
-SignalSet claim_due_signals(SignalSet program_mask);
+// For a thread that has blocked more than `program_mask`: whether Linux would have given it a signal that has
+// a handler. One for the whole process becomes its own, so no other thread can take it.
+bool is_handler_due(SignalSet program_mask);
 
 }  // namespace keyspan::shim

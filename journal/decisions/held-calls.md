@@ -1,0 +1,54 @@
+# Letting the kernel hold each caller
+
+## The problem
+A caller used to block its signals and sleep in `sigtimedwait`, [imitating a sleep](sleeping-in-a-call.md). The kernel could end, stop or freeze it at any moment, while its call was
+still on its way. So homes asked "is that thread still alive?", which made most calls take five hops, and agents read `/proc` at each claim. The imitation also had bugs of its own
+that no mask could fix: [a stolen signal](../bugs/worker-steals-mains-signal.md), [a handler inside a call](../bugs/handler-runs-inside-call.md) and
+[a missed stop](../bugs/brief-stop-gives-no-eintr.md).
+
+## The decision
+A call is an `ioctl` on a file of the agent's own FUSE mount. Once the server has read a request, the kernel keeps its thread until the answer, even through SIGKILL. So
+**nobody can see a thread end, stop or run a handler until its call is settled.** FUSE's interrupt fires on the very condition that wakes a real `semop`. It follows the call home,
+and ends it only if it sleeps there.
+
+These options were measured with a toy server, on Linux 7.3:
+
+| Option | Result |
+|---|---|
+| `ioctl`, with its output in the program's buffer | matched Linux in 60 of 60 signal cases; lost none of 50,000 messages to handlers that jump |
+| the same, but the shim copies the output afterwards | lost 37,827 of 50,000 |
+| `getxattr`, which needs no descriptor | 2,029 false EINTR in 50,000 calls, and no way in after `chroot` |
+
+The server speaks the kernel's protocol itself, in 200 lines. libfuse was not tried. The mount is attached nowhere, its descriptor's last close must come exactly when the node's
+init decides, and the server is on every call's path.
+
+## How each trap is met
+- **A handler can run at any instruction of the shim,** since no signal is blocked. Saving and restoring the slot would not survive a jump. So each use of a slot has a *ticket*,
+  which the ioctl repeats. If a handler has used the slot meanwhile, the agent does nothing, and the shim fills it again. No result is read from the slot.
+- **An ioctl carries 16,383 bytes.** A larger output stays in the agent, and the shim fetches it in pieces, its start last. The agent could have written it with `process_vm_writev`,
+  but a user's buffer can stall that for ever. A handler that jumps between two pieces loses that message. This needs a raised `msgmax`.
+- **The program may close the descriptor, or reuse its number.** Answers are offset by 2³⁰, so no other file's result looks like one. The shim then asks for the file again. If
+  `chroot` has hidden the socket, it names one of its own in the slot, and the next sweep sends the file there. An abstract address failed, since a program can be in another network namespace.
+  A process that makes no System V call, such as a shell, only borrows it.
+- **The interrupt gives no reason,** and comes once for each ioctl. The agent reads the pending signals from `/proc`, and the pending stop, trap or freeze through BPF.
+- **Linux would not have woken some sleepers:** at the node's own freeze, or for a signal that a traced program ignores. Withdrawing such a call would lose its place. Holding on
+  would leave it deaf to signals, and in state D. So once its home confirms that it sleeps, the agent has the kernel restart the ioctl, and the call is *parked* for those
+  microseconds. A parked call takes no offer. If a handler slips in, the shim comes back to settle the call before it returns.
+- **An offer may be younger than a signal.** A thread with a handler due still [refuses it once](../bugs/alarm-jump-loses-message.md). A killed or stopped one takes it, since nobody has
+  seen that yet. So a sleeper keeps what it was served, whoever kills it, and the *truces* that `kill`, `exit` and `exec` used to call are gone. A `kill` that ends or stops
+  its target waits for that target's calls instead.
+- **Credentials.** A held thread cannot change them. So when the BPF stamp differs, the agent reads them again, and the shim's four system calls for a digest are gone.
+  The stamp now covers `setfsgid` too.
+- **A lost agent** fails the ioctl with ECONNABORTED, and the shim kills its process there.
+- **A call that only reads** is dropped when its thread is killed, so it does not put off the death.
+
+## What is not held
+- `shmat`, `shmdt` and a thread's first call take several steps, and still block signals. So the handlers' guards stay, and a worker can still take a signal there.
+- `shmdt` is held only from just after its `munmap`. Counting the detach first would leave a mapping that the pager no longer guards. A stop in that gap is still covered by the
+  home's question about mappings.
+- `pthread_cancel` can act as `msgrcv` returns a message, as it can in glibc before 2.41. Here that gap is a round trip long.
+
+## Wrong guesses
+- The shortcut of static programs no longer swaps the thread pointer, which left its storage unreferenced. The linker dropped it, and the tracer stamped the code instead: 146 conformance cases crashed.
+- In a visit, the shim first looked for due handlers by taking each pending signal and putting it back. A SIGCONT in between [was lost again](../bugs/sigcont-lost.md). It now takes only signals that have handlers.
+- It also looked for a profiler's tick just before its sleep. But the kernel fires such timers at a ptrace stop, so the tracer has to look.

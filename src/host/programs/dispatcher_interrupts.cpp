@@ -1,0 +1,200 @@
+// What becomes of a call whose thread is woken as by a signal. The interrupt follows the call home, and ends
+// it only if it sleeps there. See journal/decisions/held-calls.md.
+
+#include <absl/hash/hash.h>
+
+#include "programs/dispatcher.h"
+
+namespace keyspan::programs {
+namespace {
+
+constexpr Duration kLongestParking = 1s;  // for a thread whose handler has jumped
+
+bool is_target(int32_t target, const Process& process, const Thread* sender) {
+  if (target == 0) return sender != nullptr && getpgid(process.host_pid) == getpgid(sender->process.host_pid);
+  const std::optional<proc::Status> status = proc::status(process.host_pid);
+  return status && -status->group == target;
+}
+
+}  // namespace
+
+void Dispatcher::on_interrupt(pid_t host_tid) {
+  Thread* thread = thread_table_.find_by_host_tid(host_tid);
+  if (thread != nullptr && thread->call && thread->call->ioctl) return note_interrupt(*thread);
+  for (Ioctl& ioctl : arrivals_) ioctl.interrupted |= ioctl.thread == host_tid;
+}
+
+void Dispatcher::note_interrupt(Thread& thread) {
+  thread.call->woken = true;
+  thread.call->excused = is_node_frozen() || clock_.now() < frozen_until_;
+  woken_.push_back(thread.host_tid);
+}
+
+void Dispatcher::set_frozen(bool frozen) {
+  frozen_until_ = frozen ? kNever : clock_.now() + kThawTime;
+  for (const auto& [id, thread] : calls_) {
+    if (thread->call->woken) note_interrupt(*thread);
+  }
+}
+
+// The node's own freeze, which may begin or end during the look, counts as Ignored.
+Disturbance Dispatcher::disturbance_of(const Thread& thread) const {
+  const bool was_frozen = is_node_frozen();
+  const Disturbance found = find_disturbance(thread.host_tid);
+  const bool by_node = found == Disturbance::Freeze ? was_frozen || is_node_frozen()
+                                                    : found >= Disturbance::Trap && thread.call->excused;
+  return by_node ? Disturbance::Ignored : found;
+}
+
+void Dispatcher::review_woken() {
+  for (const pid_t host_tid : std::exchange(woken_, {})) {
+    if (Thread* thread = thread_table_.find_by_host_tid(host_tid)) review(*thread);
+  }
+}
+
+// The sweep repeats this, since no later signal sends an interrupt.
+void Dispatcher::review(Thread& thread) {
+  if (!thread.call) return;
+  const Thread::Call& call = *thread.call;
+  const sysv::CallId id = call.id;
+  if (!call.ioctl && clock_.now() >= call.parked_at + kLongestParking) return caller_.withdraw(id);
+  if (!call.woken || !(call.inert || (may_sleep(call.op) && !call.interrupted))) return;
+  const Disturbance why = disturbance_of(thread);
+  if (call.inert) {
+    if (why != Disturbance::Death) return;
+    finish(thread, kResubmit);
+    return caller_.withdraw(id);
+  }
+  if (why != Disturbance::Ignored) return interrupt(thread, why);
+  if (is_node_frozen() || std::exchange(thread.call->is_catching_up, true)) return;
+  caller_.catch_up(id, [self = std::weak_ptr(self_), id] {
+    const auto dispatcher = self.lock();
+    if (!dispatcher) return;
+    if (const auto found = (*dispatcher)->calls_.find(id); found != (*dispatcher)->calls_.end())
+      (*dispatcher)->park(*found->second);
+  });
+}
+
+void Dispatcher::interrupt(Thread& thread, Disturbance why) {
+  if (thread.call->interrupted) return;
+  thread.call->interrupted = why;
+  caller_.interrupt(thread.call->id, EINTR);
+}
+
+// A sleeper that Linux would not have woken keeps its place. But it needs a new ioctl, for the sake of a new
+// interrupt. Until that comes its call is *parked*, and takes no offer.
+void Dispatcher::park(Thread& thread) {
+  Thread::Call& call = *thread.call;
+  call.is_catching_up = false;
+  if (call.interrupted || is_node_frozen()) return;
+  if (const Disturbance why = disturbance_of(thread); why != Disturbance::Ignored)
+    return interrupt(thread, why);
+  call.digest = digest_of(thread);
+  call.parked_at = clock_.now();
+  call.woken = call.excused = false;
+  thread.slot->parked.store(1);
+  restart(thread);
+}
+
+void Dispatcher::restart(Thread& thread) {
+  Thread::Call& call = *thread.call;
+  if (call.deadline != kNever)
+    thread.slot->frame.timeout = std::max(call.deadline - clock_.now(), 0ns).count();
+  call_file_.restart(*std::exchange(call.ioctl, std::nullopt));
+}
+
+// True if the ioctl is for a call that was parked. Any other is a handler's, so the parked one is over.
+bool Dispatcher::rejoin(Thread& thread, const Ioctl& ioctl) {
+  if (!thread.call && !thread.unclaimed) return false;
+  const size_t digest = digest_of(thread);
+  if (thread.call && thread.call->digest == digest) {
+    thread.call->ioctl = ioctl;
+    thread.slot->parked.store(0);
+    thread.call->handled = thread.slot->frame.handled != 0;
+    if (thread.call->handled) interrupt(thread, Disturbance::Handler);
+    if (ioctl.interrupted) note_interrupt(thread);
+    return true;
+  }
+  if (thread.call) {
+    caller_.withdraw(thread.call->id);
+  } else if (thread.unclaimed->digest == digest) {
+    thread.call = Thread::Call{.op = thread.slot->frame.op, .ioctl = ioctl};
+    finish(thread, std::exchange(thread.unclaimed, std::nullopt)->result);
+    return true;
+  } else if (thread.unclaimed->result.value < 0) {
+    thread.unclaimed.reset();
+  }
+  return false;
+}
+
+size_t Dispatcher::digest_of(const Thread& thread) const {
+  const Frame frame = thread.slot->frame;
+  const absl::string_view data(reinterpret_cast<const char*>(thread.slot->data()),
+                               std::min(frame.length, limits_.capacity));
+  return absl::HashOf(frame.op, frame.id, frame.flags, frame.value, frame.size, data);
+}
+
+// For a call that has ended without effect.
+void Dispatcher::end_interrupted(Thread& thread, bool has_slept) {
+  const Thread::Call& call = *thread.call;
+  if (!call.ioctl) return forget_call(thread);
+  if (call.yields_to_handler) return finish(thread, kHandleFirst);
+  if (!call.interrupted || !has_slept) return finish(thread, kResubmit);
+  // Without a handler, semop fails but the message calls start again.
+  const bool fails = call.op == Op::Semop && call.interrupted != Disturbance::Handler &&
+                     call.interrupted != Disturbance::Trap && call.interrupted != Disturbance::Death;
+  if (call.handled || fails) return finish(thread, -EINTR);
+  restart(thread);
+  forget_call(thread);
+}
+
+// A held thread runs, as far as anyone can tell.
+bool Dispatcher::is_running(sysv::CallId call) {
+  const auto found = calls_.find(call);
+  return found != calls_.end() && found->second->call->ioctl;
+}
+
+// The offer may be younger than a signal, whose handler may jump past the result. A call yields only once, or
+// a stream of signals could keep it from ever taking anything.
+bool Dispatcher::can_claim(sysv::CallId call) {
+  if (!is_running(call)) return false;
+  Thread& thread = *calls_.at(call);
+  if (!may_sleep(thread.call->op) || thread.call->handled) return true;
+  call_file_.catch_up();
+  thread.call->yields_to_handler |= thread.call->woken && disturbance_of(thread) == Disturbance::Handler;
+  return !thread.call->yields_to_handler;
+}
+
+bool Dispatcher::examine_sleeper(sysv::CallId call, bool last_try) {
+  if (!calls_.contains(call) || is_running(call)) return true;
+  if (last_try) caller_.withdraw(call);
+  return last_try;
+}
+
+// A thread sends its interrupt only once it runs, which may be long after the signal.
+void Dispatcher::settle_signalled(int32_t target, const Thread* sender, std::function<void()> done) {
+  const std::shared_ptr<void> settled(nullptr, [self = std::weak_ptr(self_), done = std::move(done)](void*) {
+    if (!self.expired()) done();
+  });
+  const auto settle = [&](Thread& thread) {
+    if (!thread.call || thread.call->id == 0 || thread.call->inert) return;
+    if (!thread.call->ioctl) {
+      caller_.withdraw(thread.call->id);
+    } else if (const Disturbance why = find_disturbance(thread.host_tid);
+               why == Disturbance::Death || why == Disturbance::Stop) {
+      interrupt(thread, why);
+    } else {
+      return;
+    }
+    thread.call->awaited.push_back(settled);
+  };
+  if (const Process* process = lives_.find_by_pid(target)) {
+    for (const Key& key : thread_table_.threads_of(process->id)) settle(*thread_table_.find(key));
+  } else if (target <= 0) {
+    for (const auto& [id, thread] : calls_) {
+      if (is_target(target, thread->process, sender)) settle(*thread);
+    }
+  }
+}
+
+}  // namespace keyspan::programs

@@ -1,0 +1,19 @@
+#include "programs/disturbance.h"
+
+#include "programs/proc.h"
+#include "programs/stamp.h"
+
+namespace keyspan::programs {
+
+Disturbance find_disturbance(pid_t host_tid) {
+  const proc::DueSignals due = proc::due_signals(host_tid);
+  if (due.fatal != 0) return Disturbance::Death;
+  if (due.handled != 0) return Disturbance::Handler;
+  const JobControl control = job_control_of(host_tid);  // second, since another thread may take the signal
+  if (due.stopping != 0 || control.stop) return Disturbance::Stop;
+  if (control.freeze) return Disturbance::Freeze;
+  if (control.trap) return Disturbance::Trap;
+  return due.is_traced ? Disturbance::Ignored : Disturbance::Unknown;
+}
+
+}  // namespace keyspan::programs

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+
+namespace keyspan::programs {
+
+// What a held thread will do once it is let go. The kernel's interrupt does not say.
+enum class Disturbance : uint8_t {
+  Death,
+  Handler,
+  Stop,
+  Freeze,   // by cgroup v2
+  Trap,     // a stop that its tracer has asked for
+  Ignored,  // nothing, but it is traced, so even a signal that it ignores wakes it
+  Unknown,  // such as cgroup v1's freezer, or a stop that is already over
+};
+
+// The first of those that applies.
+Disturbance find_disturbance(pid_t host_tid);
+
+}  // namespace keyspan::programs

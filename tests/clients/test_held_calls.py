@@ -1,0 +1,129 @@
+"""Nobody can see a thread end, stop or run a handler until its call is settled."""
+
+import os
+import select
+import signal
+from pathlib import Path
+
+import pytest
+from localcluster import BIN, BareKernel, LocalCluster, eventually
+from support import state
+from test_ends import VICTIM, Puppet, machines, taking, world  # noqa: F401 (fixtures)
+
+HELD = BIN.parent / "tests/clients/held"
+every_case = pytest.mark.parametrize("case", ["jump", "nested", "fork", "context", "pending", "group", "jail", "place"])
+on_a_cluster = pytest.mark.parametrize("machines", ["long lease"], indirect=True)
+
+
+@every_case
+def test_linux_passes_each_case(case):
+    with BareKernel() as kernel:
+        assert kernel.run(0, [HELD, case]).stdout == ""
+
+
+@every_case
+@pytest.mark.parametrize("linking", ["", "-static"])
+def test_a_call_is_one_step(cluster, case, linking):
+    done = cluster.run(0, [f"{HELD}{linking}", case], check=False, timeout=100)
+    assert (done.returncode, done.stdout, done.stderr) == (0, "", "")
+
+
+def await_hold(puppet):
+    """Until its thread has been woken, and the kernel keeps it all the same."""
+    eventually(lambda: state(puppet.host_pid) == "D", patience=5, pause=0.001, what="the hold")
+
+
+def cut_off_in(world, call):
+    world.machines.drill("cut", VICTIM)
+    world.victim.begin(call)
+    world.victim.await_call()
+    world.machines.ask_agent(VICTIM, "activity")  # by then it has read the call
+
+
+@on_a_cluster
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGTERM, signal.SIGSTOP, signal.SIGALRM], ids=lambda number: number.name)
+@pytest.mark.parametrize("operation", ["(0, 1, 0)", "(0, -1, 0)", "(0, -1, UNDO)"])
+def test_no_call_takes_effect_after_its_thread_is_seen_to_leave_it(world, number, operation):
+    id, victim = world.set(0), world.victim
+    victim(f"libc.signal({int(signal.SIGALRM)}, libc.pause)")
+    try:
+        cut_off_in(world, f"semop({id}, {operation})")
+        victim.signal(number)
+        await_hold(victim)
+        assert world.observer(f"semop({id}, (0, 1, 0))") == 0
+        assert state(victim.host_pid) == "D" and not select.select([victim.link], [], [], 0)[0]
+    finally:
+        world.machines.drill("heal")
+    if number == signal.SIGSTOP:
+        victim.await_stop()
+    elif number == signal.SIGALRM:
+        eventually(lambda: Path(f"/proc/{victim.host_pid}/syscall").read_text().startswith("34 "))  # pause
+    else:
+        assert victim.result() == "ended"
+    assert world.observer(f"semctl({id}, GETNCNT), semctl({id}, SETVAL, 0, 5)") == (0, 0)
+    assert world.spawn(VICTIM)(f"semctl({id}, GETVAL)") == 5
+
+
+@on_a_cluster
+@pytest.mark.parametrize("kind", ["message", "value"])
+def test_a_sleeper_that_is_killed_from_outside_keeps_what_it_was_served(world, kind):
+    take, give, left = taking(world, kind)
+    world.victim.begin(take)
+    world.settle(world.victim)
+    with world.slow(seconds=0.03):
+        assert world.observer(give) == 0
+        world.victim.signal(signal.SIGKILL)
+    assert world.victim.result() in ("ended", 0, 4)
+    assert world.observer(left) in ("EAGAIN", True)
+
+
+@on_a_cluster
+def test_a_kill_returns_only_once_its_targets_call_is_settled(world):
+    id, killer = world.set(0), world.spawn(VICTIM)
+    try:
+        cut_off_in(world, f"semop({id}, (0, 1, 0))")
+        killer.begin(f"os.kill({world.victim.pid}, 9)")
+        await_hold(world.victim)
+        assert not select.select([killer.link], [], [], 0.1)[0]
+    finally:
+        world.machines.drill("heal")
+    assert killer.result() is None
+    assert world.observer(f"semctl({id}, GETVAL)") == 1
+
+
+@on_a_cluster
+def test_a_call_that_only_reads_does_not_put_off_a_death(world):
+    try:
+        cut_off_in(world, f"semctl({world.set(0)}, GETVAL)")
+        world.victim.signal(signal.SIGKILL)
+        assert select.select([world.victim.pidfd], [], [], 8)[0]  # within the lease
+    finally:
+        world.machines.drill("heal")
+
+
+@on_a_cluster
+def test_sleepers_keep_their_places_and_hear_signals_after_their_nodes_freeze(world):
+    id, signalled, later = world.set(0), world.spawn(VICTIM), world.spawn(1)
+    signalled(f"libc.signal({int(signal.SIGALRM)}, libc.getpid)")
+    for sleeper in world.victim, signalled, later:
+        sleeper.begin(f"semop({id}, (0, -1, 0))")
+        world.settle(sleeper)
+    world.machines.drill("pause", VICTIM)
+    eventually(lambda: state(world.victim.host_pid) == "D", pause=0.003, what="the freeze")
+    world.machines.drill("resume", VICTIM)
+    eventually(lambda: state(world.victim.host_pid) == state(signalled.host_pid) == "S")
+    signalled.signal(signal.SIGALRM)
+    assert signalled.result() == "EINTR"
+    assert world.observer(f"semop({id}, (0, 1, 0))") == 0
+    assert world.victim.result() == 0
+    assert world.observer(f"semctl({id}, GETNCNT)") == 1
+
+
+def test_a_caller_ends_without_an_answer_when_its_agent_is_lost(tmp_path):
+    with LocalCluster(1) as alone:
+        caller = Puppet(alone, 0, tmp_path)
+        caller.begin("semop(libc.semget(0, 1, 0o600), (0, -1, 0))")
+        eventually(lambda: any(found.get("sleepers") for found in alone.ask_agent(0, "objects")["objects"]))
+        os.kill(int((alone.directory / "node0/agent.pid").read_text().split()[0]), signal.SIGKILL)
+        assert caller.result() == "ended"
+        assert select.select([caller.pidfd], [], [], 60)[0]
