@@ -16,6 +16,7 @@
 #include "shim/memory/foreign_code.h"
 #include "shim/memory/segment.h"
 #include "shim/process/groups.h"
+#include "shim/runtime/questions.h"
 
 namespace keyspan::tracer {
 namespace {
