@@ -2,6 +2,8 @@
 
 // Freeing millions of elements takes seconds, and a node that is silent for so long is suspected.
 
+#include <malloc.h>
+
 #include <algorithm>
 #include <deque>
 #include <functional>
@@ -15,7 +17,8 @@ class Debris {
  public:
   static constexpr size_t kPiece = 1024;  // elements
 
-  Debris() : outer_(std::exchange(current_, this)) {}
+  // glibc's fast bins would save up the small blocks of every piece, and merge them all in one later call.
+  Debris() : outer_(std::exchange(current_, this)) { mallopt(M_MXFAST, 0); }
   Debris(const Debris&) = delete;
   Debris& operator=(const Debris&) = delete;
   ~Debris() { current_ = outer_; }
