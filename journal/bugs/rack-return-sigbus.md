@@ -14,9 +14,9 @@ The third showed only after the first two were fixed.
 
 **Cost.** For 30 minutes after an agent first sees one domain outnumbered, users may fill room that a repair of the larger domain's loss would need. A rack's lone machine holds fewer copies, but only beyond the manual's figure for that cluster.
 
-**What is left.** The twelfth run had seven nodes in the map and 91% of the manual's figure for them. The council evens out seats and knows no sizes, and one node held 49 MB where the mean was 36.
+**What was left.** The twelfth run had seven nodes in the map and 91% of the manual's figure for them. The council evens out seats and knows no sizes, and one node held 49 MB where the mean was 36.
 Choosing which copy leaves a rack by its neighbouring shards barely helped (41 of 140 for 43), and was undone. And a lone machine takes every empty shard, so a job that goes on growing fills it first.
-Refusing those would leave both copies in one rack. `test_what_fits_without_a_rack_fits_when_one_of_its_machines_is_back` in tests/cli/test_leaving.py is expected to fail.
+Refusing those would leave both copies in one rack.
 
 The uneven bytes at rest [have been fixed](returned-rack-leaves-bytes-uneven.md) on up to 32 nodes.
 
@@ -33,9 +33,26 @@ from one that stays small, but by waiting. A repair without room only waits and 
 
 **A third attempt, kept: a new page waits for the next machine.** No third answer was needed, since the refused node can ask again, as it does for a lost page. If the map shows that a holder of the shard is crowded,
 the fault is repeated ten times a second for up to `pages.lost_wait_ms`. Each admission starts that time anew. So a rack whose machines return within 30 s of each other, or of the refusal, only delays the job:
-12 runs of 12, with gaps of 0 to 3 s. The test is `test_a_job_that_fills_the_first_machine_of_a_rack_waits_for_the_next`. The cost is that a job which overfills very unequal racks gets its SIGBUS 30 s later, once for each admission.
+12 runs of 12, with gaps of 0 to 3 s. The test is `test_a_job_that_fills_the_last_machine_of_a_rack_waits_for_another`. The cost is that a job which overfills very unequal racks gets its SIGBUS 30 s later, once for each admission.
 
-**Still open.** If no machine follows in that time, the page gives SIGBUS, which the expected failure shows. A creation, `msgsnd` or first `SEM_UNDO` does not wait, and gives ENOMEM.
+**What the wait left.** If no machine followed in that time, the page gave SIGBUS. A creation, `msgsnd` or first `SEM_UNDO` does not wait, and gives ENOMEM.
 
 **What the wait broke.** The model tester `b6-later` showed that a runaway job now keeps its memory through those 30 s (`waiting-hog-kills-bystander`). Another user's job of 40 MB on its node stalled, and got SIGBUS with it, since a node's faults share one deadline.
 Before, the hog died at once and that job took 0.1 s. The wait stays: this needs a hog and a rack that stays partly back, and the old bug killed a job that fitted whenever a rack returned. It has no test of its own.
+
+## The fix: a cap for a rack that is partly back
+
+The second attempt was judged wrongly. Its 1,536 shards already had both copies in one rack, so it took no protection from any of them. Its real fault was to cap the nodes of a rack that is simply small as well. The cap is now narrower in three ways.
+
+- It applies only to a domain that is returning: one with silent members that nobody has forgotten, or with fewer nodes than it had, for 30 minutes after its last arrival. Stopped machines leave the map, whose format is released, so each node remembers the sizes itself.
+- It applies only to shards that have no copy in that domain. No shard loses a domain by it, and new shards are always parted.
+- It is what a node of the other domains holds without this one. With four machines and one, half of the shards are parted, and with four and two, all of them. The second attempt's cap, the share after one machine's loss, would leave some unparted even with 75 and 70.
+
+The lone machine thus holds no more than any machine did before it returned, so the room does not shrink, for pages or for calls. `status` counts the shards that are still in one rack, and so does `doctor` once it has no silent node to report. A page now waits only for a holder that is over this same share,
+so beside a returning rack a hog is stopped at once again. That last point is by reading, and has no test.
+
+Placing nothing in the rack until it has room for everything was rejected on paper: it protects fewer shards, and the council knows no sizes. So was giving copies back under pressure, which takes a rack's protection from data that had it.
+
+**Tests.** `test_what_fits_without_a_rack_fits_when_one_of_its_machines_is_back` in tests/cli/test_leaving.py, and `Council.ADomainThatIsPartlyBackIsNotCrowdedUntilItIsKnownToStaySmall`.
+
+**Limits.** A rack that goes *down* to one machine still crowds it, because its shards have that protection and keep it. The 30 s wait, with its cost to a hog's neighbour, stays for that case. A leader that started after a rack's machines were stopped does not know that they existed.

@@ -279,32 +279,37 @@ def test_a_stop_of_every_machine_is_a_reboot_though_one_could_not_drain(folder):
         assert lost() == 0
 
 
-@contextlib.contextmanager
-def filling_beside_a_lone_machine(folder, wait_ms):
-    """One machine of a rack is back, and a job fills what the other rack alone could hold."""
-    with configured(folder, 8, f"memory_mb = 256\npages.lost_wait_ms = {wait_ms}", "--domains", 2) as cluster:
+def fill_what_one_rack_holds(cluster):
+    pages = 140 * 256
+    return cluster.start(0, [*PERL, f"{attach(pages)} memwrite($at, 'x' x 4096, $_ * 4096, 4096) for 0..{pages - 1}"])
+
+
+def test_a_job_that_fills_the_last_machine_of_a_rack_waits_for_another(folder):
+    with configured(folder, 8, "memory_mb = 256\npages.lost_wait_ms = 300000", "--domains", 2) as cluster:
         await_rest(cluster, 8)
-        for node in (3, 5, 7, 1):
+        for node in (3, 5, 7):
             cluster.drill("crash", node)
-        await_rest(cluster, 4)
-        cluster.drill("restart", 1)
         await_rest(cluster, 5)
-        pages = 140 * 256
-        yield cluster, cluster.start(0, [*PERL, f"{attach(pages)} memwrite($at, 'x' x 4096, $_ * 4096, 4096) for 0..{pages - 1}"])
-
-
-def test_a_job_that_fills_the_first_machine_of_a_rack_waits_for_the_next(folder):
-    with filling_beside_a_lone_machine(folder, 300_000) as (cluster, job):
+        job = fill_what_one_rack_holds(cluster)
         eventually(lambda: job.poll() is not None or cluster.ask_agent(1, "activity")["gauges"]["memory_rationing"], 2 * PATIENCE)
         comes_true(job.poll, 1)
         cluster.drill("restart", 3)
         assert job.wait(2 * PATIENCE) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: rack-return-sigbus")
 def test_what_fits_without_a_rack_fits_when_one_of_its_machines_is_back(folder):
-    with filling_beside_a_lone_machine(folder, 1000) as (_, job):
-        assert job.wait(PATIENCE) == 0
+    with configured(folder, 8, "memory_mb = 256\npages.lost_wait_ms = 1000", "--domains", 2) as cluster:
+        await_rest(cluster, 8)
+        for node in (3, 5, 7, 1):
+            cluster.drill("crash", node)
+        await_rest(cluster, 4)
+        cluster.drill("restart", 1)
+        await_rest(cluster, 5)
+        assert fill_what_one_rack_holds(cluster).wait(PATIENCE) == 0
+        assert "all their copies in one domain" in cluster.keyspan("status").stdout
+        for node in (3, 5, 7):
+            cluster.drill("restart", node)
+        eventually(lambda: cluster.ask_agent(0, "status")["shards_in_one_domain"] == 0, 2 * PATIENCE)
 
 
 def test_an_agent_that_is_signalled_first_finishes_copying_what_only_it_has(folder):

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "council/participant.h"
+#include "council/placement/returning_domains.h"
 #include "council/post.h"
 #include "council/timing.h"
 
@@ -18,6 +19,7 @@ struct Context {
   AwakeClock clock;
   Post post;
   std::mt19937_64 random;
+  ReturningDomains returning_domains{};
   bool configured_have_retired = false;  // by the committed state; see have_retired()
 
   Time now() const { return clock.now(); }

@@ -331,6 +331,10 @@ void Leader::place_shards(Delta& delta, bool members_changed) {
     repair_due_ = true;
     full_.clear();
   }
+  if (Domains returning = context_.returning_domains.at(context_.now()); returning != returning_) {
+    returning_ = std::move(returning);
+    untidy_since_ = untidy_since_.value_or(context_.now());
+  }
   const bool layout_due = layout_is_due();
   const bool rebirth_due = may_give_rebirth();
   if (!repair_due_ && !layout_due && activations_.empty() && !rebirth_due && refusals_.empty() &&
@@ -342,14 +346,14 @@ void Leader::place_shards(Delta& delta, bool members_changed) {
   for (const auto [shard, epoch] : std::exchange(activations_, {})) activate(next, shard, epoch);
   repair_due_ = !settle_losses(next);
   note_former_chains(next, former_chains_);
-  repair(next);
+  repair(next, returning_);
 
   std::vector<Refusal> refusals;
   for (const auto& [move, node] : std::exchange(refusals_, {})) {
     refusals.push_back({move.shard, move.epoch, node});
     full_.insert(node);
   }
-  redirect(next, refusals, full_);
+  redirect(next, refusals, full_, returning_);
 
   std::vector<ShardId> unborn;
   if (rebirth_due) {
@@ -364,7 +368,8 @@ void Leader::place_shards(Delta& delta, bool members_changed) {
 
   if (layout_due) {
     // Balancing beside those moves could take only the shards that had been too large to leave.
-    undo_repairs(next, former_chains_) ? evict_misfits(next, full_) : rebalance(next, full_);
+    undo_repairs(next, former_chains_) ? evict_misfits(next, full_, returning_)
+                                       : rebalance(next, full_, returning_);
     // Shards that are moving now may have to move again.
     const bool moving =
         std::ranges::any_of(next.shards, [](const Placement& each) { return each.move.has_value(); });

@@ -82,6 +82,7 @@ class Leader {
   MapVersion losses_shown_by_ = 0;  // a map in which they all are lost
   absl::btree_set<std::pair<ShardEpoch, NodeId>> refusals_;
   FullNodes full_;  // they have refused a copy since the members last changed
+  Domains returning_;
   FormerChains former_chains_;
   absl::btree_map<ShardId, HeadWish> head_wishes_;
   bool repair_due_ = true;

@@ -76,6 +76,9 @@ struct Placement {
 // 256 nodes, a master could not head even the shards of its own queues.
 inline constexpr int kHeadsWithoutExchange = 4;
 
+// How long a domain may take to start or stop, a machine at a time.
+inline constexpr Duration kDomainStart = 30min;
+
 // Drawn at random each time the whole cluster starts.
 using ClusterId = uint64_t;
 

@@ -21,9 +21,6 @@ constexpr int64_t kSmallShare = 64;
 // Shards differ in size, so a repair loads some nodes more than others.
 constexpr double kEvenness = 15.0 / 16;
 
-// How long a domain may take to start or stop, a machine at a time.
-constexpr Duration kDomainStart = 30min;
-
 // Those that are on their way, and those for which another domain has had no room yet.
 bool has_copies_to_give(const ClusterMap& map, NodeId self) {
   const Member* own = map.find(self);

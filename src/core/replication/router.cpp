@@ -92,7 +92,13 @@ bool Router::may_return(const Origin& expelled) const {
 }
 
 std::optional<Incarnation> Router::awaits_machine(ShardId shard) const {
-  const auto is_crowded = [&, others = map_.staying_without(kNoNode) - 1](NodeId node) {
+  const auto is_crowded = [&](NodeId node) {
+    const Member* holder = map_.find(node);
+    if (holder == nullptr) return false;
+    const auto others = static_cast<double>(std::ranges::count_if(map_.members, [&](const auto& entry) {
+      return entry.second.stays() &&
+             (holder->domain.empty() ? entry.first != node : entry.second.domain != holder->domain);
+    }));
     const auto seats = std::ranges::count_if(
         map_.shards, [&](const Placement& each) { return std::ranges::count(each.chain, node) > 0; });
     const double all_seats = map_.settings.shard_count() * map_.settings.copies;

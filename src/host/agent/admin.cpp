@@ -72,6 +72,22 @@ Json describe_shards(const ClusterMap& map) {
   return {{"total", map.shards.size()}, {"repairing", repairing}, {"waiting", waiting}, {"lost", lost}};
 }
 
+// Those whose copies share a domain, though the cluster has another.
+int64_t count_shards_in_one_domain(const ClusterMap& map) {
+  const auto domain_of = [&](NodeId node) {
+    return map.find(node) != nullptr ? std::string_view(map.find(node)->domain) : "";
+  };
+  const auto differ = [](const auto& one, const auto& other) {
+    return one.second.domain != other.second.domain;
+  };
+  if (std::ranges::adjacent_find(map.members, differ) == map.members.end()) return 0;
+  return std::ranges::count_if(map.shards, [&](const Placement& shard) {
+    const Chain& chain = shard.chain;
+    return !chain.empty() && !domain_of(chain.front()).empty() &&
+           std::ranges::count(chain, domain_of(chain.front()), domain_of) == std::ssize(chain);
+  });
+}
+
 Json status(Agent& agent) {
   node::Node& node = agent.node();
   const ClusterMap& map = node.map();
@@ -87,6 +103,7 @@ Json status(Agent& agent) {
       {"parcels_aggregated", agent.node().links().data_packets_aggregated()},
       {"leader", council.leader ? Json(to_string(*council.leader)) : Json()},
       {"nodes", describe_nodes(map, council)},
+      {"shards_in_one_domain", count_shards_in_one_domain(map)},
   };
   status.update(health(agent));
   return status;

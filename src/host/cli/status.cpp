@@ -54,9 +54,13 @@ void print(const Json& status) {
   fmt::print("Nodes: {} of {} up\n",
              std::ranges::count_if(nodes, [](const Json& node) { return node.at("state") == "up"; }),
              nodes.size());
-  fmt::print("Shards: {}, of which {} are being copied, {} wait for a node and {} are lost\n\n",
+  fmt::print("Shards: {}, of which {} are being copied, {} wait for a node and {} are lost\n",
              printable(shards.at("total")), printable(shards.at("repairing")),
              printable(shards.at("waiting")), printable(shards.at("lost")));
+  if (const int exposed = status.at("shards_in_one_domain"); exposed > 0)
+    fmt::print("{} shards have all their copies in one domain, until the others have more machines or room\n",
+               exposed);
+  fmt::print("\n");
   Table table({"NODE", "ADDRESS", "STATE", "COUNCIL", "HOMES", "COPIES", "MB", "PIDS", "DOMAIN"});
   for (const Json& node : nodes) {
     const uint32_t first = node.at("first_pid");

@@ -179,6 +179,7 @@ void LeaseClient::receive(const MapNews& news) {
   if (copy_.has_gap()) hello_at_ = std::min(hello_at_, context_.now() + retry() / 3);
   if (!change) return;
   if (!change->members.empty()) {
+    context_.returning_domains.on_map(map(), context_.now());
     watcher_ = watcher_of(map(), context_.self.node);
     const NodeId ward = ward_of(map(), context_.self.node);
     // A new ward may get this map later, and in a crowd its first beat may be slow. Its renewals still tell.

@@ -49,9 +49,9 @@ size_t count_domains(const ClusterMap& map, const Chain& chain) {
 }
 
 // Publishes what `change` does to the shards that are neither moving nor waiting.
-void reseat(ClusterMap& map, const FullNodes& full,
+void reseat(ClusterMap& map, const FullNodes& full, const Domains& returning,
             void (ShardLayout::*change)(const std::vector<ShardId>&)) {
-  ShardLayout layout(map, full);
+  ShardLayout layout(map, full, returning);
   const size_t length = ShardLayout::length_for(map);
   std::vector<ShardId> movable;
   for (size_t shard = 0; shard < map.shards.size(); ++shard) {
@@ -136,14 +136,14 @@ void give_birth(ClusterMap& map, const std::vector<ShardId>& shards) {
   }
 }
 
-void repair(ClusterMap& map) {
+void repair(ClusterMap& map, const Domains& returning) {
   const size_t length = ShardLayout::length_for(map);
   std::vector<ShardId> damaged;
   for (size_t shard = 0; shard < map.shards.size(); ++shard) {
     if (needs_repair(map, map.shards[shard], length)) damaged.push_back(shard);
   }
   if (damaged.empty()) return;
-  ShardLayout layout(map);
+  ShardLayout layout(map, {}, returning);
   if (!layout.can_fill_a_chain()) return;
   std::ranges::sort(damaged, {}, scattered);
   for (const ShardId shard : damaged) {
@@ -183,9 +183,10 @@ bool undo_repairs(ClusterMap& map, FormerChains& former) {
   return moved;
 }
 
-void redirect(ClusterMap& map, const std::vector<Refusal>& refusals, const FullNodes& full) {
+void redirect(ClusterMap& map, const std::vector<Refusal>& refusals, const FullNodes& full,
+              const Domains& returning) {
   if (refusals.empty()) return;
-  ShardLayout layout(map, full);
+  ShardLayout layout(map, full, returning);
   for (const auto [shard, epoch, node] : refusals) {
     Placement& placement = map.shards[shard];
     const std::optional<Move>& move = placement.move;
@@ -198,9 +199,13 @@ void redirect(ClusterMap& map, const std::vector<Refusal>& refusals, const FullN
   }
 }
 
-void evict_misfits(ClusterMap& map, const FullNodes& full) { reseat(map, full, &ShardLayout::evict_misfits); }
+void evict_misfits(ClusterMap& map, const FullNodes& full, const Domains& returning) {
+  reseat(map, full, returning, &ShardLayout::evict_misfits);
+}
 
-void rebalance(ClusterMap& map, const FullNodes& full) { reseat(map, full, &ShardLayout::improve); }
+void rebalance(ClusterMap& map, const FullNodes& full, const Domains& returning) {
+  reseat(map, full, returning, &ShardLayout::improve);
+}
 
 void move_head(ClusterMap& map, const HeadWish& wish, const FullNodes& full) {
   const auto is_fit = [&](const Chain& chain) {

@@ -25,6 +25,10 @@ struct Refusal {
 };
 using FullNodes = absl::btree_set<NodeId>;
 
+// A node of a `returning` domain is given no more shards than the nodes of the other domains hold without it.
+// So its return never leaves the cluster less room, but some shards keep all their copies in one domain.
+using Domains = absl::btree_set<std::string>;
+
 // Makes the move of this epoch the active chain, if it is still the shard's move.
 void activate(ClusterMap& map, ShardId shard, Epoch epoch);
 
@@ -42,7 +46,7 @@ void give_birth(ClusterMap& map, const std::vector<ShardId>& shards);
 
 // Publishes a move for each shard that depends on a suspected or departed node, and can do without it.
 // Also for one that has fewer copies than it now could.
-void repair(ClusterMap& map);
+void repair(ClusterMap& map, const Domains& returning = {});
 
 // The chain from which a repair has moved a shard.
 struct FormerChain {
@@ -60,14 +64,15 @@ void note_former_chains(const ClusterMap& map, FormerChains& former);
 bool undo_repairs(ClusterMap& map, FormerChains& former);
 
 // Replaces each refused move, if a node that is not full, or that has a copy already, can take the seat.
-void redirect(ClusterMap& map, const std::vector<Refusal>& refusals, const FullNodes& full);
+void redirect(ClusterMap& map, const std::vector<Refusal>& refusals, const FullNodes& full,
+              const Domains& returning = {});
 
 // Publishes the moves that empty draining nodes and part copies that share a domain. Shards that are moving
 // or waiting are left alone.
-void evict_misfits(ClusterMap& map, const FullNodes& full);
+void evict_misfits(ClusterMap& map, const FullNodes& full, const Domains& returning = {});
 
 // Likewise, and those that even out the load.
-void rebalance(ClusterMap& map, const FullNodes& full = {});
+void rebalance(ClusterMap& map, const FullNodes& full = {}, const Domains& returning = {});
 
 // Exchanges the chains of the shard and the spare, which leaves the layout as even as it was. A node that
 // heads very few shards need give none. No set of nodes shares a chain afterwards that did not before.

@@ -1,6 +1,7 @@
 #include "council/placement/shard_layout.h"
 
 #include <algorithm>
+#include <numeric>
 #include <string_view>
 #include <tuple>
 
@@ -21,7 +22,7 @@ size_t ShardLayout::length_for(const ClusterMap& map) {
   return std::min<size_t>(map.settings.copies, std::max<size_t>(reachable, 2));
 }
 
-ShardLayout::ShardLayout(const ClusterMap& map, const FullNodes& full)
+ShardLayout::ShardLayout(const ClusterMap& map, const FullNodes& full, const Domains& returning)
     : map_(map), copies_(length_for(map)), holders_(map.shards.size() * copies_, kEmpty) {
   absl::flat_hash_map<std::string_view, int> domains;
   for (const auto& [id, member] : map.members) {
@@ -36,6 +37,7 @@ ShardLayout::ShardLayout(const ClusterMap& map, const FullNodes& full)
     if (!member.draining) ++staying_;
   }
   share_out();
+  count_outsiders(returning);
   shared_.resize(nodes_.size() * nodes_.size());
   for (size_t shard = 0; shard < map.shards.size(); ++shard) {
     const Placement& placement = map.shards[shard];
@@ -63,10 +65,15 @@ size_t ShardLayout::role(Seat seat) const {
   return (map_.settings.holds_pages(seat.shard) ? copies_ : 0) + seat.position;
 }
 
+std::vector<int> ShardLayout::domain_sizes() const {
+  std::vector<int> sizes(nodes_.size());
+  for (const Node& node : nodes_) sizes[node.domain] += node.draining ? 0 : 1;
+  return sizes;
+}
+
 // A domain has one seat in a chain at most, so the nodes of a very large one get less than the others.
 void ShardLayout::share_out() {
-  std::vector<int> sizes(nodes_.size());  // by domain
-  for (const Node& node : nodes_) sizes[node.domain] += node.draining ? 0 : 1;
+  const std::vector<int> sizes = domain_sizes();
   std::vector<int> largest = sizes;
   std::ranges::sort(largest, std::greater());
   const int copies = static_cast<int>(copies_);
@@ -86,6 +93,28 @@ void ShardLayout::share_out() {
       node.share[pages] = {seats / sharers, (seats + sharers - 1) / sharers};
     }
   }
+}
+
+void ShardLayout::count_outsiders(const Domains& returning) {
+  const std::vector<int> sizes = domain_sizes();
+  for (Node& node : nodes_) {
+    if (returning.contains(map_.find(node.id)->domain)) node.outsiders = staying_ - sizes[node.domain];
+  }
+}
+
+// The cap does not apply to a shard that has a copy in the domain already, which it must keep.
+bool ShardLayout::is_at_its_cap(Seat seat, const Node& node) const {
+  if (node.outsiders == 0) return false;
+  const bool pages = map_.settings.holds_pages(seat.shard);
+  const auto roles = node.load.begin() + (pages ? copies_ : 0);
+  const size_t seats = std::accumulate(roles, roles + copies_, 0);
+  const auto is_of_its_domain = [&](NodeId holder) {
+    const Member* member = map_.find(holder);
+    return member != nullptr && member->domain == map_.find(node.id)->domain;
+  };
+  return seats * node.outsiders >=
+             copies_ * (pages ? map_.settings.page_shards : map_.settings.object_shards) &&
+         std::ranges::none_of(map_.shards[seat.shard].chain, is_of_its_domain);
 }
 
 int ShardLayout::position_of(ShardId shard, int node) const {
@@ -142,6 +171,7 @@ auto ShardLayout::least_cost(Seat seat) const {
 ShardLayout::Cost ShardLayout::cost(Seat seat, int node) const {
   const Node& candidate = nodes_[node];
   Cost cost = least_cost(seat)(candidate);
+  cost.capped = is_at_its_cap(seat, candidate);
   for (size_t position = 0; position < copies_; ++position) {
     const int other = holder({seat.shard, position});
     if (position == seat.position || other == kEmpty) continue;
@@ -293,7 +323,8 @@ void ShardLayout::shed(Seat seat, bool allow_new_copyset, int least_gap) {
   const auto wanting_below = load > fair_share(seat).ceiling ? &Share::ceiling : &Share::floor;
   const bool pages = map_.settings.holds_pages(seat.shard);
   const int other = cheapest(seat, [&](const Node& node) {
-    return !node.draining && !node.full && node.load[its_role] < node.share[pages].*wanting_below;
+    return !node.draining && !node.full && node.load[its_role] < node.share[pages].*wanting_below &&
+           !is_at_its_cap(seat, node);
   });
   if (other == kEmpty) return;
   const Cost price = cost(seat, other);

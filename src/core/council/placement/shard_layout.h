@@ -18,7 +18,7 @@ inline uint32_t scattered(ShardId shard) { return shard * 0x9e3779b9U; }
 class ShardLayout {
  public:
   // Seats of unreachable nodes start out empty. Chains have length_for(map) seats.
-  explicit ShardLayout(const ClusterMap& map, const FullNodes& full = {});
+  explicit ShardLayout(const ClusterMap& map, const FullNodes& full = {}, const Domains& returning = {});
 
   // As many copies as the settings ask for, or two while there are only two nodes for them.
   static size_t length_for(const ClusterMap& map);
@@ -56,6 +56,7 @@ class ShardLayout {
     bool full = false;
     int seats = 0;
     int partners = 0;
+    int outsiders = 0;                 // if its domain is returning: the nodes that stay in the others
     absl::InlinedVector<int, 6> load;  // by role
     std::array<Share, 2> share;        // of object shards, and of page shards
     std::vector<uint8_t> nearby;       // seats, by stretch
@@ -72,6 +73,7 @@ class ShardLayout {
   // What is wrong with a node for a seat, worst first.
   struct Cost {
     bool draining = false;
+    bool capped = false;
     bool shares_domain = false;
     bool lacks_copy = false;
     int fullness = 0;  // how many of its fair share, rounded down and rounded up, it has reached
@@ -86,10 +88,13 @@ class ShardLayout {
 
   int holder(Seat seat) const { return holders_[seat.shard * copies_ + seat.position]; }
   size_t role(Seat seat) const;
+  std::vector<int> domain_sizes() const;  // in nodes that stay
   void share_out();
   Share fair_share(Seat seat) const {
     return nodes_[holder(seat)].share[map_.settings.holds_pages(seat.shard)];
   }
+  void count_outsiders(const Domains& returning);
+  bool is_at_its_cap(Seat seat, const Node& node) const;
   int position_of(ShardId shard, int node) const;
   int popularity(ShardId shard) const;
   void assign(Seat seat, int node);

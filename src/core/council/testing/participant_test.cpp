@@ -639,6 +639,37 @@ TEST_P(Council, NorIfOneOfThemStandsInAsAVoter) {
   EXPECT_FALSE(cluster.agent(stand_in).participant->status().leader);
 }
 
+TEST_P(Council, ADomainThatIsPartlyBackIsNotCrowdedUntilItIsKnownToStaySmall) {
+  const bool crashes = GetParam() % 2 == 0;
+  TestCluster& cluster = make({.nodes = 8});
+  for (int machine = 0; machine < 8; ++machine) cluster.machines[machine].domain = machine < 4 ? "a" : "b";
+  cluster.start_all();
+  const ClusterMap& map = cluster.agent(0).map();
+  const auto seats_of_last = [&] {
+    cluster.run(10s);
+    return std::ranges::count_if(map.shards, [&](const Placement& each) {
+      return std::ranges::count(each.chain, cluster.agent(7).id) > 0;
+    });
+  };
+  std::vector<NodeId> gone;
+  for (int machine = 4; machine < 8; ++machine) {
+    ASSERT_TRUE(cluster.settles());
+    EXPECT_TRUE(machine < 7 || seats_of_last() == std::ssize(map.shards)) << "a shard gave up its domain";
+    gone.push_back(cluster.agent(machine).id);
+    if (!crashes) cluster.agent(0).participant->drain(gone.back());
+    ASSERT_TRUE(cluster.run_until([&] { return crashes || cluster.agent(machine).drained; }));
+    cluster.crash(machine);
+  }
+  ASSERT_TRUE(cluster.settles());
+  cluster.start(7);
+  EXPECT_EQ(seats_of_last(), std::ssize(map.shards) / 2);
+  cluster.pause(3, 1s);
+  EXPECT_LE(seats_of_last(), std::ssize(map.shards) * 2 / 3 + 1);
+  for (const NodeId node : gone) cluster.agent(0).participant->forget(node);
+  cluster.run(kDomainStart);
+  EXPECT_EQ(seats_of_last(), std::ssize(map.shards));
+}
+
 TEST_P(Council, StopsTakeTurnsButThoseOfOneDomainGoTogether) {
   TestCluster& cluster = boot({.nodes = 9, .domains = 3});
   const ClusterMap& map = cluster.agent(0).map();

@@ -106,6 +106,11 @@ void check_members(const Json& status) {
     throw Warning(
         fmt::format("the council does not hear {}; run `keyspan doctor` there", fmt::join(unwell, ", ")));
   }
+  if (const int exposed = status.at("shards_in_one_domain");
+      exposed > 0 && status.at("shards").at("repairing") == 0) {
+    throw Warning(fmt::format(
+        "{} shards have all their copies in one domain; start or add machines in the others", exposed));
+  }
 }
 
 // A list that is only shorter or longer than this machine's has a name without an address.
