@@ -172,6 +172,7 @@ void Agent::serve(PidRange pids) {
     if (ProgramSearch::is_request(signal)) return diagnosis_.program_search().ask(signal, done);
     remote_kill_.send(signal, std::move(done));
   });
+  listings_ = std::make_unique<listings::Folder>(loop_, *node_.caller(), run_dir_, space_of);
   pager_.begin(*server_, *node_.caller());
   profiler_ = std::make_unique<profile::Profiler>(loop_, *server_, pager_, [this](sysv::KeySpaceId space) {
     return warden_->space_tags().name_of(space);
@@ -183,6 +184,7 @@ void Agent::stop_serving() {
   pager_.end();
   server_.reset();
   devices_.reset();
+  listings_.reset();
   key_spaces_.reset();
   warden_.reset();
 }
@@ -240,6 +242,7 @@ void Agent::on_peer_message(NodeId from, const Bytes& peer_message) {
 void Agent::kill_programs(const std::string& why) {
   if (!warden_ || std::exchange(killing_, true)) return;
   warden_->kill_programs(why);
+  if (listings_) listings_->let_readers_go();
 }
 
 void Agent::revive_everywhere(pages::SegmentId segment, std::function<void()> done) {

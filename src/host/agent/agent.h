@@ -21,6 +21,7 @@
 #include "base/debris.h"
 #include "devices/translator.h"
 #include "disk/record_file.h"
+#include "listings/folder.h"
 #include "node/node.h"
 #include "os/event_loop.h"
 #include "pager/pager.h"
@@ -122,6 +123,7 @@ class Agent final : public os::Task, node::Host {
 
   std::unique_ptr<KeySpaces> key_spaces_;
   std::unique_ptr<devices::Translator> devices_;
+  std::unique_ptr<listings::Folder> listings_;
   std::unique_ptr<programs::Server> server_;
   std::unique_ptr<profile::Profiler> profiler_;
   std::unique_ptr<warden::Warden> warden_;  // last, so that the programs die before what serves them

@@ -1,6 +1,7 @@
 #include "fuse/mount.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <dirent.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/eventfd.h>
@@ -33,23 +34,18 @@ Body parse(std::span<const std::byte> bytes) {
   return body;
 }
 
-fuse_attr status_of(uint64_t node) {
-  const uint32_t mode = node == FUSE_ROOT_ID ? S_IFDIR | 0500 : S_IFREG | 0600;
-  return {.ino = node, .size = kFileSize, .mode = mode, .nlink = 1};
-}
-
-os::Fd mount_on(int device) {
+os::Fd mount_on(int device, Purpose purpose) {
   constexpr char kFailure[] = "cannot mount a FUSE file system";
   const os::Fd context(os::must(fsopen("fuse", FSOPEN_CLOEXEC), kFailure));
   const std::string number = std::to_string(device);
-  const std::pair<const char*, const char*> options[] = {{"source", "keyspan"},
-                                                         {"fd", number.c_str()},
-                                                         {"rootmode", "40000"},
-                                                         {"user_id", "0"},
-                                                         {"group_id", "0"}};
+  const std::pair<const char*, const char*> options[] = {{"source", "keyspan"},  {"subtype", "keyspan"},
+                                                         {"fd", number.c_str()}, {"rootmode", "40000"},
+                                                         {"user_id", "0"},       {"group_id", "0"}};
   for (const auto& [key, value] : options)
     os::must(fsconfig(context.get(), FSCONFIG_SET_STRING, key, value, 0), kFailure);
   os::must(fsconfig(context.get(), FSCONFIG_SET_FLAG, "allow_other", nullptr, 0), kFailure);
+  if (purpose == Purpose::Listings)
+    os::must(fsconfig(context.get(), FSCONFIG_SET_FLAG, "ro", nullptr, 0), kFailure);
   os::must(fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0), kFailure);
   return os::Fd(os::must(
       fsmount(context.get(), FSMOUNT_CLOEXEC, MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV | MOUNT_ATTR_NOATIME),
@@ -70,12 +66,18 @@ void File::on_read(Request request, uint64_t, uint32_t) { mount_.fail(request.id
 void File::on_write(Request request, std::span<const std::byte>) { mount_.fail(request.id, EINVAL); }
 void File::on_flush(Request request) { mount_.answer_flush(request.id); }
 
-Mount::Mount(os::EventLoop& loop)
-    : device_(os::must(::open("/dev/fuse", O_RDWR | O_NONBLOCK | O_CLOEXEC),
+Mount::Mount(os::EventLoop& loop, Purpose purpose)
+    : purpose_(purpose),
+      device_(os::must(::open("/dev/fuse", O_RDWR | O_NONBLOCK | O_CLOEXEC),
                        "cannot open /dev/fuse (run `modprobe fuse`, or give the container that device)")) {
-  root_ = mount_on(device());
+  root_ = mount_on(device(), purpose);
   watch_ = loop.watch(device(), EPOLLIN, [this](uint32_t) { serve(); });
   serve();  // the kernel's greeting
+}
+
+void Mount::disconnect() {
+  watch_ = {};
+  device_ = {};
 }
 
 void Mount::serve() {
@@ -126,6 +128,7 @@ void Mount::take(const fuse_in_header& header, std::span<const std::byte> body) 
     case FUSE_GETATTR:
       return answer(request, fuse_attr_out{.attr_valid = kForEver, .attr = status_of(header.nodeid)});
     case FUSE_STATFS:  // process accounting pauses on a disk that looks full
+      if (purpose_ == Purpose::Listings) return answer(request, fuse_statfs_out{{.bsize = kBlockSize}});
       return answer(request,
                     fuse_statfs_out{{.blocks = 100, .bfree = 100, .bavail = 100, .bsize = kBlockSize}});
     case FUSE_INTERRUPT:
@@ -133,15 +136,21 @@ void Mount::take(const fuse_in_header& header, std::span<const std::byte> body) 
         if (file != nullptr) file->on_interrupt(parse<fuse_interrupt_in>(body).unique);
       }
       return;
+    case FUSE_OPENDIR:
+      return answer(request, fuse_open_out{});
+    case FUSE_READDIR:
+      return list(request, parse<fuse_read_in>(body).offset);
     case FUSE_RELEASE:
+      if (File* file = file_at(header.nodeid)) file->on_release(parse<fuse_release_in>(body).fh);
+      [[fallthrough]];
+    case FUSE_RELEASEDIR:
       return send(request, 0);
     case FUSE_FORGET:
     case FUSE_BATCH_FORGET:
       return;
     default:
-      const uint64_t place = header.nodeid - kFirstFile;
-      if (place >= files_.size() || files_[place] == nullptr) return fail(request, ENOTCONN);
-      return take_for(*files_[place], header, body);
+      if (File* file = file_at(header.nodeid)) return take_for(*file, header, body);
+      return fail(request, header.nodeid == FUSE_ROOT_ID ? ENOSYS : ENOTCONN);
   }
 }
 
@@ -149,12 +158,12 @@ void Mount::take_for(File& file, const fuse_in_header& header, std::span<const s
   const Request request{header.unique, static_cast<pid_t>(header.pid)};
   switch (header.opcode) {
     case FUSE_OPEN:
-      return answer(request.id, fuse_open_out{.open_flags = file.open_flags_});
+      return answer(request.id, fuse_open_out{.fh = ++last_handle_, .open_flags = file.open_flags_});
     case FUSE_IOCTL:
       return file.on_ioctl(request, parse<fuse_ioctl_in>(body));
     case FUSE_READ: {
       const auto read = parse<fuse_read_in>(body);
-      return file.on_read(request, read.offset, read.size);
+      return file.on_read({request.id, request.thread, read.fh}, read.offset, read.size);
     }
     case FUSE_WRITE:
       return file.on_write(request, body.subspan(sizeof(fuse_write_in)));
@@ -163,6 +172,29 @@ void Mount::take_for(File& file, const fuse_in_header& header, std::span<const s
     default:
       return fail(request.id, ENOSYS);
   }
+}
+
+File* Mount::file_at(uint64_t node) const {
+  return node - kFirstFile < files_.size() ? files_[node - kFirstFile] : nullptr;
+}
+
+fuse_attr Mount::status_of(uint64_t node) const {
+  const bool is_root = node == FUSE_ROOT_ID;
+  if (purpose_ == Purpose::Listings)
+    return {.ino = node, .mode = is_root ? S_IFDIR | 0555U : S_IFREG | 0444U, .nlink = 1};
+  return {.ino = node, .size = kFileSize, .mode = is_root ? S_IFDIR | 0500U : S_IFREG | 0600U, .nlink = 1};
+}
+
+// Gives one entry at a time.
+void Mount::list(RequestId request, uint64_t first) {
+  for (uint64_t place = first; place < files_.size(); ++place) {
+    if (files_[place] == nullptr) continue;
+    std::string name = files_[place]->name_;
+    const fuse_dirent entry{kFirstFile + place, place + 1, static_cast<uint32_t>(name.size()), DT_REG};
+    name.resize(FUSE_DIRENT_ALIGN(name.size()));
+    return answer(request, entry, std::as_bytes(std::span(name)));
+  }
+  send(request, 0);
 }
 
 void Mount::look_up(RequestId request, std::string_view name) {
@@ -183,6 +215,7 @@ void Mount::answer_write(RequestId request, uint32_t size) { answer(request, fus
 
 void Mount::send(RequestId request, int error, std::span<const std::byte> first,
                  std::span<const std::byte> second) {
+  if (!device_) return;
   fuse_out_header header{static_cast<uint32_t>(sizeof(header) + first.size() + second.size()), -error,
                          request};
   const std::array<iovec, 3> parts{{{&header, sizeof(header)},

@@ -1,7 +1,7 @@
 #pragma once
 
-// A FUSE file system whose only purpose is to hold threads. Once the server has read a request, the kernel
-// lets its thread neither end, stop nor run a handler until the answer.
+// A FUSE file system with one folder, served from the event loop. Once the server has read a request, the
+// kernel lets its thread neither end, stop nor run a handler until the answer.
 
 #include <linux/fuse.h>
 #include <sys/uio.h>
@@ -16,10 +16,17 @@
 namespace keyspan::fuse {
 
 using RequestId = uint64_t;  // never 0, and never reused by a mount
+using Handle = uint64_t;     // of an open file; counted up
+
+enum class Purpose : uint8_t {
+  Holding,   // only root can open its files, which are endless
+  Listings,  // as in /proc, anyone can read its files, and they show no size
+};
 
 struct Request {
   RequestId id = 0;
-  pid_t thread = 0;  // as the agent's pid namespace numbers it
+  pid_t thread = 0;   // as the agent's pid namespace numbers it
+  Handle handle = 0;  // for a read
 };
 
 class Mount;
@@ -37,6 +44,7 @@ class File {
   virtual void on_read(Request request, uint64_t offset, uint32_t size);
   virtual void on_write(Request request, std::span<const std::byte> data);  // valid during this call
   virtual void on_flush(Request request);
+  virtual void on_release(Handle) {}  // needs no answer
 
   // Something has woken the request's thread as a signal does. It comes at most once for a request, to every
   // file, and may follow the answer.
@@ -59,7 +67,7 @@ class File {
 class Mount {
  public:
   // Throws std::system_error.
-  explicit Mount(os::EventLoop& loop);
+  explicit Mount(os::EventLoop& loop, Purpose purpose = Purpose::Holding);
   Mount(const Mount&) = delete;
 
   // For openat, or a path through /proc/self/fd.
@@ -68,6 +76,9 @@ class Mount {
   // Readable while a request waits. Its last close fails every request with ECONNABORTED, and later ones
   // with ENOTCONN.
   int device() const { return device_.get(); }
+
+  // Closes the device. Later answers are dropped.
+  void disconnect();
 
   // Takes waiting requests, in order and up to a bound. The loop calls it. Not for a File's methods.
   void serve();
@@ -89,6 +100,9 @@ class Mount {
 
   void take(const fuse_in_header& header, std::span<const std::byte> body);
   void take_for(File& file, const fuse_in_header& header, std::span<const std::byte> body);
+  File* file_at(uint64_t node) const;
+  fuse_attr status_of(uint64_t node) const;
+  void list(RequestId request, uint64_t first);
   void look_up(RequestId request, std::string_view name);
   void send(RequestId request, int error, std::span<const std::byte> first = {},
             std::span<const std::byte> second = {});
@@ -98,6 +112,8 @@ class Mount {
     send(request, 0, std::as_bytes(std::span(&body, 1)), data);
   }
 
+  const Purpose purpose_;
+  Handle last_handle_ = 0;
   os::Fd root_;
   os::Fd device_;
   os::EventLoop::Watch watch_;

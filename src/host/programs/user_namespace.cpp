@@ -24,22 +24,26 @@ uint32_t translate(const std::string& map, uint32_t id, Way way) {
   return way == Way::Out ? kNoId : kOverflowId;
 }
 
-Bytes translate(pid_t host_tid, const Bytes& status, Way way) {
+Bytes translate(const IdMaps& maps, const Bytes& status, Way way) {
   std::string bytes(status);
   ipc_perm owner{};
   if (bytes.size() < sizeof(owner)) return status;
   std::memcpy(&owner, bytes.data(), sizeof(owner));
-  const std::string users = os::read_proc(host_tid, "uid_map");
-  const std::string groups = os::read_proc(host_tid, "gid_map");
-  for (uid_t* user : {&owner.uid, &owner.cuid}) *user = translate(users, *user, way);
-  for (gid_t* group : {&owner.gid, &owner.cgid}) *group = translate(groups, *group, way);
+  for (uid_t* user : {&owner.uid, &owner.cuid}) *user = translate(maps.users, *user, way);
+  for (gid_t* group : {&owner.gid, &owner.cgid}) *group = translate(maps.groups, *group, way);
   std::memcpy(bytes.data(), &owner, sizeof(owner));
   return Bytes(std::move(bytes));
 }
 
 }  // namespace
 
-Bytes with_machine_ids(pid_t host_tid, const Bytes& status) { return translate(host_tid, status, Way::Out); }
-Bytes with_own_ids(pid_t host_tid, const Bytes& status) { return translate(host_tid, status, Way::In); }
+IdMaps::IdMaps(pid_t host_tid)
+    : users(os::read_proc(host_tid, "uid_map")), groups(os::read_proc(host_tid, "gid_map")) {}
+
+Bytes with_machine_ids(pid_t host_tid, const Bytes& status) {
+  return translate(IdMaps(host_tid), status, Way::Out);
+}
+Bytes with_own_ids(pid_t host_tid, const Bytes& status) { return with_own_ids(IdMaps(host_tid), status); }
+Bytes with_own_ids(const IdMaps& maps, const Bytes& status) { return translate(maps, status, Way::In); }
 
 }  // namespace keyspan::programs

@@ -5,14 +5,24 @@
 
 #include <sys/types.h>
 
+#include <string>
+
 #include "base/bytes.h"
 
 namespace keyspan::programs {
+
+struct IdMaps {
+  explicit IdMaps(pid_t host_tid);
+
+  std::string users;
+  std::string groups;
+};
 
 // For IPC_SET. An id that the namespace lacks becomes -1, which the home refuses.
 Bytes with_machine_ids(pid_t host_tid, const Bytes& status);
 
 // For IPC_STAT and its kin.
 Bytes with_own_ids(pid_t host_tid, const Bytes& status);
+Bytes with_own_ids(const IdMaps& maps, const Bytes& status);
 
 }  // namespace keyspan::programs

@@ -14,6 +14,9 @@
 
 namespace keyspan::warden {
 
+// In the run directory. It greets root with a Welcome that carries the FUSE connection for /proc/sysvipc.
+inline constexpr char kListingsSocket[] = "listings.sock";
+
 struct Packet {
   EntryPacket kind{};
   std::string text;

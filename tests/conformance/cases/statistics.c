@@ -41,7 +41,7 @@ CASE(statistics, resident_pages) {
 // The last two columns, added up.
 static long listed_bytes(int segment) {
   FILE* listing = fopen("/proc/sysvipc/shm", "re");
-  if (!listing) skip("only a dynamic program finds /proc/sysvipc");
+  CHECK(listing != NULL);
   long bytes = -1;
   for (char line[512]; fgets(line, sizeof line, listing);) {
     long columns[16];

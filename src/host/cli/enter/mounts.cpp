@@ -2,6 +2,7 @@
 #include <mntent.h>
 #include <sched.h>
 #include <sys/mount.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 
 #include <cstring>
@@ -10,6 +11,8 @@
 
 #include "abi/entry_protocol.h"
 #include "cli/enter/enter.h"
+#include "os/unix_socket.h"
+#include "warden/entry_packet.h"
 
 namespace keyspan::enter {
 namespace {
@@ -44,12 +47,21 @@ std::string privacy_options() {
   return options;
 }
 
+// The kernel's own would show the sealed IPC namespace.
+void mount_listings(const fs::path& socket) {
+  const std::optional<warden::Packet> answer = warden::await_packet(os::connect_unix(socket, SOCK_SEQPACKET));
+  // With no answer the node is ending, and the runner will say why.
+  const std::string options = answer ? "fd=" + std::to_string(answer->descriptors[0].get()) : "mode=555";
+  os::must(mount("keyspan", "/proc/sysvipc", answer ? "fuse" : "tmpfs", kInert | MS_RDONLY, options.c_str()),
+           "cannot mount /proc/sysvipc");
+}
+
 }  // namespace
 
 void mount_node_view(const Admission& admission) {
-  const os::Fd run_dir(os::must(open_tree(admission.run_dir.get(), "",
-                                          OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_EMPTY_PATH | AT_RECURSIVE),
-                                "cannot copy the mount of the node's directory"));
+  os::Fd run_dir(os::must(open_tree(admission.run_dir.get(), "",
+                                    OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_EMPTY_PATH | AT_RECURSIVE),
+                          "cannot copy the mount of the node's directory"));
   os::must(unshare(CLONE_NEWNS), "cannot make a mount namespace");
   stop_propagation("/");
 
@@ -60,20 +72,19 @@ void mount_node_view(const Admission& admission) {
            "cannot mount the node's directory on /run/keyspan");
   stop_propagation(warden::kNodeDirectory);
   // Unlike mount(2), this covers a symbolic link instead of following it.
-  const os::Fd shim(os::must(open_tree(AT_FDCWD, admission.shim.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC),
-                             "cannot open " + admission.shim));
+  os::Fd shim(os::must(open_tree(AT_FDCWD, admission.shim.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC),
+                       "cannot open " + admission.shim));
   os::must(move_mount(shim.get(), "", AT_FDCWD, warden::kShimPath, MOVE_MOUNT_F_EMPTY_PATH),
            "cannot mount the shim");
+  for (os::Fd* used : {&run_dir, &shim}) *used = {};  // the caller's limit may be low
 
   const fs::path node = warden::kNodeDirectory;
   bind_read_only(node / warden::kMirrorSource, node / warden::kMirrorDirectory);
   if (const fs::path shm = node / warden::kOwnShm; fs::exists(shm))
     os::must(mount(shm.c_str(), "/dev/shm", nullptr, MS_BIND, nullptr), "cannot mount the node's /dev/shm");
 
-  // The kernel would show the sealed IPC namespace. The shim makes up the files of /proc/sysvipc.
   os::must(mount("proc", "/proc", "proc", kInert, privacy_options().c_str()), "cannot mount /proc");
-  os::must(mount("none", "/proc/sysvipc", "tmpfs", kInert | MS_RDONLY, "mode=555"),
-           "cannot hide /proc/sysvipc");
+  mount_listings(node / warden::kListingsSocket);
   for (const fs::directory_entry& limit :
        fs::directory_iterator(fs::path(warden::kNodeDirectory) / warden::kLimitsDirectory)) {
     bind_read_only(limit, "/proc/sys/kernel" / limit.path().filename());

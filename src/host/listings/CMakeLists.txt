@@ -1,0 +1,1 @@
+keyspan_library(listings ks_fuse ks_programs)

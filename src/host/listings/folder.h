@@ -1,0 +1,29 @@
+#pragma once
+
+#include <filesystem>
+
+#include "listings/listing_file.h"
+
+namespace keyspan::listings {
+
+// Serves the FUSE file system that programs have at /proc/sysvipc. Each `keyspan run` gets the connection
+// from a socket in `run_dir`, and mounts it in its own namespace.
+class Folder {
+ public:
+  // Throws std::system_error. The Caller must not deliver a result once this is destroyed.
+  Folder(os::EventLoop& loop, sysv::Caller& caller, const std::filesystem::path& run_dir,
+         const programs::SpaceFinder& space_of);
+
+  // Fails every read, so that killed readers can end.
+  void let_readers_go() { mount_.disconnect(); }
+
+ private:
+  fuse::Mount mount_;
+  ListingFile queues_;
+  ListingFile sets_;
+  ListingFile segments_;
+  os::Fd listener_;
+  os::EventLoop::Watch watch_;
+};
+
+}  // namespace keyspan::listings

@@ -1,0 +1,77 @@
+#include "listings/listing_file.h"
+
+#include <algorithm>
+
+#include "listings/text.h"
+#include "programs/proc.h"
+#include "programs/user_namespace.h"
+
+namespace keyspan::listings {
+
+ListingFile::ListingFile(fuse::Mount& mount, std::string name, sysv::Kind kind, sysv::Caller& caller,
+                         programs::SpaceFinder space_of)
+    : File(mount, std::move(name), FOPEN_DIRECT_IO | FOPEN_NOFLUSH),
+      kind_(kind),
+      space_of_(std::move(space_of)),
+      walk_(caller, kind) {}
+
+void ListingFile::on_read(fuse::Request request, uint64_t offset, uint32_t size) {
+  const auto kept = texts_.find(request.handle);
+  if (offset != 0 && kept != texts_.end()) return answer({request, offset, size}, *kept->second);
+  const absl::StatusOr<sysv::KeySpaceId> space = space_of_(request.thread);
+  if (!space.ok()) return mount().fail(request.id, EACCES);
+  waiting_.push_back({request, offset, size, *space, programs::proc::namespace_of(request.thread, "user")});
+  start_walk();
+}
+
+void ListingFile::on_release(fuse::Handle handle) {
+  if (const auto kept = texts_.extract(handle)) kept_bytes_ -= kept.mapped()->lines.size();
+}
+
+void ListingFile::start_walk() {
+  if (waiting_.empty() || walk_.is_under_way()) return;
+  const Read first = waiting_.front();
+  const auto is_alike = [&](const Read& read) {
+    return read.space == first.space && read.user_namespace == first.user_namespace;
+  };
+  std::vector<Read> reads;
+  std::ranges::copy_if(waiting_, std::back_inserter(reads), is_alike);
+  std::erase_if(waiting_, is_alike);
+  walk_.start(first.space, [this, reads = std::move(reads)](const Walk::Findings& findings) {
+    const auto text = std::make_shared<const Text>(write_out(findings, reads.front()));
+    for (const Read& read : reads) {
+      keep(read.request.handle, text);
+      answer(read, *text);
+    }
+    start_walk();
+  });
+}
+
+ListingFile::Text ListingFile::write_out(const Walk::Findings& findings, const Read& read) const {
+  const programs::IdMaps maps(read.request.thread);
+  const bool has_own_ids = read.user_namespace != programs::proc::namespace_of(getpid(), "user");
+  Text text{std::string(heading(kind_)), findings.error};
+  for (const auto& [slot, object] : findings.objects) {
+    text.lines +=
+        line(kind_, object.id, has_own_ids ? programs::with_own_ids(maps, object.status) : object.status,
+             object.resident_pages);
+  }
+  return text;
+}
+
+void ListingFile::keep(fuse::Handle handle, std::shared_ptr<const Text> text) {
+  on_release(handle);
+  kept_bytes_ += text->lines.size();
+  const auto dropped = std::make_shared<const Text>("", ENOMEM);
+  for (auto kept = texts_.begin(); kept != texts_.end() && kept_bytes_ > kMaxKeptBytes; ++kept)
+    kept_bytes_ -= std::exchange(kept->second, dropped)->lines.size();
+  texts_[handle] = std::move(text);
+}
+
+void ListingFile::answer(const Read& read, const Text& text) {
+  const auto rest = std::as_bytes(std::span(text.lines)).subspan(std::min(read.offset, text.lines.size()));
+  if (rest.empty() && text.error != 0) return mount().fail(read.request.id, text.error);
+  mount().answer_read(read.request.id, rest.first(std::min<size_t>(read.size, rest.size())));
+}
+
+}  // namespace keyspan::listings

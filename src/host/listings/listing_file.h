@@ -1,0 +1,52 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "fuse/mount.h"
+#include "listings/walk.h"
+#include "programs/server.h"
+
+namespace keyspan::listings {
+
+// One file of /proc/sysvipc. A read from its start lists the reader's key space afresh, and later reads of
+// that open file go on in the same text. Readers of one space who wait together share a walk.
+class ListingFile final : public fuse::File {
+ public:
+  ListingFile(fuse::Mount& mount, std::string name, sysv::Kind kind, sysv::Caller& caller,
+              programs::SpaceFinder space_of);
+
+  void on_read(fuse::Request request, uint64_t offset, uint32_t size) override;
+  void on_release(fuse::Handle handle) override;
+
+ private:
+  // Beyond this the texts of the oldest open files go, and those give ENOMEM until they are rewound.
+  static constexpr size_t kMaxKeptBytes = 64 << 20;
+
+  struct Read {
+    fuse::Request request;
+    uint64_t offset = 0;
+    uint32_t size = 0;
+    sysv::KeySpaceId space = sysv::kDefaultSpace;
+    ino_t user_namespace = 0;
+  };
+
+  struct Text {
+    std::string lines;
+    int error = 0;  // given in place of the file's end
+  };
+
+  void start_walk();
+  Text write_out(const Walk::Findings& findings, const Read& read) const;
+  void keep(fuse::Handle handle, std::shared_ptr<const Text> text);
+  void answer(const Read& read, const Text& text);
+
+  const sysv::Kind kind_;
+  const programs::SpaceFinder space_of_;
+  Walk walk_;
+  std::deque<Read> waiting_;  // for a walk that has yet to start; at most one for each thread
+  std::map<fuse::Handle, std::shared_ptr<const Text>> texts_;
+  size_t kept_bytes_ = 0;
+};
+
+}  // namespace keyspan::listings

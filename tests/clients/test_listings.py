@@ -1,0 +1,78 @@
+"""The files of /proc/sysvipc."""
+
+import os
+import re
+import subprocess
+
+import pytest
+from localcluster import LocalCluster, eventually, run_checked
+
+MAKE = "msgsnd msgget($_, 01640), pack('q a3', 1), 0 and defined semget $_, 3, 01600 and defined shmget $_, 5000, 01604 or die for @ARGV"
+STATIC_CAT = """#include <fcntl.h>
+#include <unistd.h>
+int main(int count, char** words) {
+  char letters[7];
+  for (int file = open(words[1], O_RDONLY); (count = read(file, letters, 7)) > 0;) write(1, letters, count);
+  return count;
+}"""
+
+
+@pytest.fixture
+def run(cluster, key):
+    """In a key space of the test's own."""
+    return lambda node, *command: cluster.run(node, command, env=os.environ | {"KEYSPAN_SPACE": f"s{key}"}).stdout
+
+
+def keys_in(listing):
+    return sorted(int(line.split()[0]) for line in listing.splitlines()[1:])
+
+
+def test_every_kind_of_reader_gets_its_key_spaces_objects(cluster, run, key, tmp_path):
+    run_checked(["gcc", "-static", "-x", "c", "-", "-o", tmp_path / "cat"], input=STATIC_CAT)
+    cluster.run(0, ["perl", "-e", MAKE, key])
+    run(0, "perl", "-e", MAKE, *range(1, 61))
+    readers = [
+        "cat $1", "awk 1 $1", "grep . $1", "tail -n 99 $1", f"{tmp_path}/cat $1",
+        'while IFS= read -r line; do echo "$line"; done < $1',
+        f"cp -f $1 {tmp_path}/copy; cat {tmp_path}/copy",
+        "setpriv --reuid 1234 --regid 1234 --clear-groups cat $1",
+        "/usr/bin/python3 -c 'import sys; sys.stdout.write(open(sys.argv[1]).read())' $1",
+    ]
+    files = run(1, "sh", "-c", "echo /proc/sysvipc/*").split()
+    assert files == [f"/proc/sysvipc/{name}" for name in ("msg", "sem", "shm")]
+    for file in files:
+        texts = run(1, "sh", "-ec", "; echo; ".join(readers) + "; echo", "sh", file).split("\n\n")[:-1]
+        assert texts == texts[:1] * len(readers) and keys_in(texts[0]) == list(range(1, 61))
+
+
+def test_the_columns_are_linuxs(run):
+    def without_ids_and_pids(text):
+        lines = text.splitlines()
+        for row, columns in [(1, (1, 5)), (3, (1,)), (5, (1, 4))]:
+            cells = re.findall(r" *\S+", re.sub(r"\d{10}", "T" * 10, lines[row]))
+            lines[row] = [cell for column, cell in enumerate(cells) if column not in columns]
+        return lines
+
+    script = ["sh", "-ec", 'perl -e "$1" 7; cat /proc/sysvipc/*', "sh", MAKE]
+    assert without_ids_and_pids(run(0, *script)) == without_ids_and_pids(run_checked(["unshare", "--ipc", *script]).stdout)
+
+
+def test_a_rewound_file_is_listed_afresh(run):
+    script = f"open F, '/proc/sysvipc/sem'; for $key (1, 2) {{ @ARGV = $key; {MAKE}; seek F, 0, 0; print 0 + (() = <F>) }}"
+    assert run(0, "perl", "-e", script) == "23"
+
+
+def test_owners_have_the_ids_of_the_readers_user_namespace(run):
+    run(0, "perl", "-e", MAKE, 1)
+    assert run(1, "unshare", "--map-user=5", "--map-group=6", "cat", "/proc/sysvipc/sem").split()[-6:-2] == list("5656")
+
+
+def test_a_waiting_reader_ends_with_its_node():
+    with LocalCluster(nodes=3) as cluster:
+        loop = "$| = 1; open F, '/proc/sysvipc/sem' or die; print qq(\\n); sysseek F, 0, 0 while sysread F, $_, 99"
+        reader = cluster.start(2, ["perl", "-e", loop], stdout=subprocess.PIPE)
+        assert reader.stdout.readline()
+        cluster.drill("crash", 2)
+        assert reader.stdout.read() == "" and reader.wait(600) != 0
+        cluster.drill("restart", 2)
+        eventually(lambda: cluster.run(2, ["cat", "/proc/sysvipc/sem"], check=False).returncode == 0)
