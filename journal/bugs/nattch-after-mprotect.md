@@ -1,5 +1,7 @@
 # shm_nattch forgets pieces that Linux keeps apart
 
+This was [mostly fixed later](inexact-statistics.md).
+
 The model tester `t3-clients` found it. After `mprotect` of part of an attachment and back, Linux counts 2 attachments and Keyspan 1.
 
 **Cause.** Linux counts mappings, and never merges those of a segment, because they have a `close` method. A memfd's have none, so the kernel merges them again, and the agent counts what is there.

@@ -9,25 +9,26 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-static int outlive(void* parent) {
-  while (getppid() == *(pid_t*)parent) usleep(1000);
-  return 0;
+static int outlive(void* gate) {
+  char letter = 0;
+  return read(*(int*)gate, &letter, 1) != 1;
 }
 
 int main(void) {
   static _Alignas(16) char stack[1 << 16];
-  static pid_t parent;
+  static int gate[2];
+  if (pipe(gate) != 0) return 1;
   const int segment = shmget(IPC_PRIVATE, 1, 0600);
   prctl(PR_SET_CHILD_SUBREAPER, 1);
   const pid_t first = fork();
   if (first == 0) {
-    parent = getpid();
     shmat(segment, NULL, 0);
-    _exit(clone(outlive, stack + sizeof stack, CLONE_VM | SIGCHLD, &parent) < 0);
+    _exit(clone(outlive, stack + sizeof stack, CLONE_VM | SIGCHLD, gate) < 0);
   }
   waitpid(first, NULL, 0);
-  const pid_t last = wait(NULL);
   struct shmid_ds status;
+  if (shmctl(segment, IPC_STAT, &status) != 0 || write(gate[1], "", 1) != 1) return 1;
+  const pid_t last = wait(NULL);
   if (last < 0 || shmctl(segment, IPC_STAT, &status) != 0) return 1;
   puts(status.shm_lpid == last ? "last" : "another");
   return shmctl(segment, IPC_RMID, NULL);

@@ -39,16 +39,6 @@ def test_a_reader_outside_sees_no_state_s_during_calls_that_cannot_sleep(cluster
     assert not slept
 
 
-@known("robust-mutex-stays-held")
-def test_an_unknown_libcs_robust_lock_shows_its_owners_death(cluster):
-    segment = int(cluster.run(0, ["perl", "-e", "print shmget 0, 16, 0600"]).stdout)
-    look = ["perl", "-e", f"shmread {segment}, $word, 0, 4 or die; print unpack 'L', $word"]
-    with cluster.start(0, [CLIENTS / "other-libc", "list", "hold", segment], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as owner:
-        owner.stdout.readline()
-        cluster.run(1, look)
-    assert int(cluster.run(1, look).stdout) == 1 << 30  # FUTEX_OWNER_DIED
-
-
 @known("inexact-statistics")
 def test_shm_rss_counts_only_touched_pages(cluster, key):
     script = """$at = shmat(shmget(0, 1 << 20, 0600), undef, 0); memwrite($at, 'x', $_ * 4096, 1) for 0..99;
@@ -58,14 +48,9 @@ def test_shm_rss_counts_only_touched_pages(cluster, key):
 
 
 @known("inexact-statistics")
-def test_shm_lpid_tells_apart_processes_that_share_their_memory(cluster):
-    assert cluster.run(0, [CLIENTS / "sharer"]).stdout == "last\n"
-
-
-@known("inexact-statistics")
-def test_shm_nattch_counts_the_pieces_of_an_attachment_whose_protection_was_restored(cluster):
-    script = """$id = shmget(0, 8192, 0600); $start = unpack 'Q', shmat($id, undef, 0);
-        syscall(10, $start, 4096, $_) == 0 or die for 1, 3;  # mprotect
+def test_shm_nattch_counts_pieces_after_a_change_that_ends_just_past_a_boundary(cluster):
+    script = """$id = shmget(0, 12288, 0600); $start = unpack 'Q', shmat($id, undef, 0);
+        syscall(10, $start, $$_[0], $$_[1]) == 0 or die for [4096, 1], [4096, 3], [8192, 1];  # mprotect
         shmctl($id, IPC_STAT, $status) or die; shmctl($id, IPC_RMID, 0); print unpack 'x88 Q', $status"""
     program = ["perl", "-MIPC::SysV=shmat,IPC_STAT,IPC_RMID", "-e", script]
     assert cluster.run(0, program).stdout == run_checked(program).stdout

@@ -1,11 +1,11 @@
-"""The files of /proc/sysvipc."""
+"""The files of /proc/sysvipc, and the statistics in them."""
 
 import os
 import re
 import subprocess
 
 import pytest
-from localcluster import LocalCluster, eventually, run_checked
+from localcluster import BIN, LocalCluster, eventually, run_checked
 
 MAKE = "msgsnd msgget($_, 01640), pack('q a3', 1), 0 and defined semget $_, 3, 01600 and defined shmget $_, 5000, 01604 or die for @ARGV"
 STATIC_CAT = """#include <fcntl.h>
@@ -57,6 +57,12 @@ def test_the_columns_are_linuxs(run):
     assert without_ids_and_pids(run(0, *script)) == without_ids_and_pids(run_checked(["unshare", "--ipc", *script]).stdout)
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: sendfile-finds-listing-empty")
+def test_a_copy_that_tries_sendfile_first_is_whole(run, tmp_path):
+    run(0, "/usr/bin/python3", "-c", f"import shutil; shutil.copyfile('/proc/sysvipc/sem', '{tmp_path}/copy')")
+    assert "semid" in (tmp_path / "copy").read_text()
+
+
 def test_a_rewound_file_is_listed_afresh(run):
     script = f"open F, '/proc/sysvipc/sem'; for $key (1, 2) {{ @ARGV = $key; {MAKE}; seek F, 0, 0; print 0 + (() = <F>) }}"
     assert run(0, "perl", "-e", script) == "23"
@@ -76,3 +82,18 @@ def test_a_waiting_reader_ends_with_its_node():
         assert reader.stdout.read() == "" and reader.wait(600) != 0
         cluster.drill("restart", 2)
         eventually(lambda: cluster.run(2, ["cat", "/proc/sysvipc/sem"], check=False).returncode == 0)
+
+
+def test_shm_lpid_tells_apart_processes_that_share_their_memory(run):
+    assert run(0, BIN.parent / "tests/clients/sharer") == "last\n"
+
+
+@pytest.mark.parametrize("changes", ["0,1,1 0,1,3", "2,1,1 2,1,3 4,2,1 0,6,3", "2,3,1 1,3,3 5,1,1 0,6,3"])
+def test_shm_nattch_counts_pieces_whose_protection_was_restored(run, changes):
+    """Each change is mprotect's first page, pages and protection. A forked child counts last."""
+    script = """$id = shmget(0, 6 << 12, 0600); $start = unpack 'Q', shmat($id, undef, 0); shmctl($id, IPC_RMID, 0); $| = 1;
+        sub count { shmctl($id, IPC_STAT, $status) or die; print unpack('x88 Q', $status), ' ' }
+        for (@ARGV) { @call = split ','; syscall(10, $start + ($call[0] << 12), $call[1] << 12, $call[2] + 0) and die; count }
+        fork ? wait : count"""
+    program = ["perl", "-MIPC::SysV=shmat,IPC_STAT,IPC_RMID", "-e", script, *changes.split()]
+    assert run(0, *program) == run_checked(program).stdout

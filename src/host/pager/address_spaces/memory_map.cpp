@@ -67,6 +67,7 @@ void MemoryMap::add(const Mapping& mapping) {
 }
 
 void MemoryMap::unmap(uint64_t start, uint64_t end) {
+  seams_.erase(seams_.lower_bound(start), seams_.upper_bound(end));
   for (const Mapping& mapping : overlapping(start, end)) {
     erase(mapping);
     for (auto [from, to] : {std::pair(mapping.start, start), std::pair(end, mapping.end)}) {
@@ -125,8 +126,9 @@ bool MemoryMap::survey(Surveyor& kernel) {
       run.end = next->second.end;
     }
     const uint64_t limit = next == mappings_.end() ? uint64_t{1} << kAddressBits : next->first;
-    const auto found = measure(kernel, run, limit);
+    auto found = measure(kernel, run, limit);
     if (!found) return false;
+    found = keep_apart(believed, *found);
     if (*found == believed) continue;
     for (const Mapping& mapping : believed) erase(mapping);
     for (const Mapping& mapping : *found) insert(mapping);
@@ -134,6 +136,27 @@ bool MemoryMap::survey(Surveyor& kernel) {
     next = mappings_.lower_bound(run.end);
   }
   return true;
+}
+
+// Linux never merges a piece of a segment away. It only moves a boundary, when the end of one piece becomes
+// like its neighbour. That shows here as a new join with a piece that reaches beyond the kernel's mapping.
+std::vector<Mapping> MemoryMap::keep_apart(std::span<const Mapping> believed,
+                                           std::span<const Mapping> found) {
+  std::vector<Mapping> pieces;
+  size_t next = 1;
+  for (const Mapping& whole : found) {
+    uint64_t start = whole.start;
+    for (; next < believed.size() && believed[next].start < whole.end; ++next) {
+      const uint64_t seam = believed[next].start;
+      const int signs = static_cast<int>(seams_.erase(seam)) + (believed[next - 1].start >= whole.start) +
+                        (believed[next].end <= whole.end);
+      if (seam <= whole.start || signs < 2 || seams_.size() == kMaxSeams) continue;
+      seams_.insert(seam);
+      pieces.push_back(whole.slice(std::exchange(start, seam), seam));
+    }
+    pieces.push_back(whole.slice(start, whole.end));
+  }
+  return pieces;
 }
 
 MemoryMap MemoryMap::fork() const {

@@ -15,7 +15,7 @@ namespace keyspan::pager {
 // Segments are mapped only below this, as they are unless a program asks for more.
 inline constexpr int kAddressBits = 47;
 
-// One kernel mapping of part of a segment: what shm_nattch counts.
+// A piece of an attachment: what shm_nattch counts. It lies within one mapping of the kernel.
 struct Mapping {
   uint64_t start = 0;
   uint64_t end = 0;
@@ -115,6 +115,10 @@ class MemoryMap {
   std::vector<Change> take_changes() { return std::exchange(changes_, {}); }
 
  private:
+  static constexpr size_t kMaxSeams = 256;
+
+  // Cuts the mappings that a survey has `found` where the kernel has joined pieces that Linux would not.
+  std::vector<Mapping> keep_apart(std::span<const Mapping> believed, std::span<const Mapping> found);
   const Mapping* at(uint64_t address) const;
   std::vector<Mapping> overlapping(uint64_t start, uint64_t end) const;
   void insert(const Mapping& mapping);
@@ -123,6 +127,7 @@ class MemoryMap {
 
   absl::btree_map<uint64_t, Mapping> mappings_;  // by start
   absl::flat_hash_map<pages::SegmentId, absl::btree_set<uint64_t>> starts_;
+  absl::btree_set<uint64_t> seams_;  // the boundaries that the kernel does not have
   std::vector<Change> changes_;
   size_t views_ = 0;
   uint64_t version_ = 0;

@@ -128,7 +128,7 @@ TEST(MemoryMap, AnInterruptedSurveyChangesNothing) {
   EXPECT_THAT(layout.take_changes(), IsEmpty());
 }
 
-TEST(MemoryMap, ASurveyFindsMergesAndGrowth) {
+TEST(MemoryMap, ASurveyFindsGrowthAndKeepsMergedPiecesApart) {
   MemoryMap layout;
   layout.add(mapping(0, 10));
   layout.add(mapping(10, 20, 10));
@@ -136,8 +136,8 @@ TEST(MemoryMap, ASurveyFindsMergesAndGrowth) {
   FakeKernel kernel;
   kernel.mappings = {mapping(0, 90)};
   EXPECT_TRUE(layout.survey(kernel));
-  EXPECT_EQ(all(layout), kernel.mappings);
-  EXPECT_THAT(layout.take_changes(), ElementsAre(Change{7, -1}));
+  EXPECT_THAT(all(layout), ElementsAre(mapping(0, 10), mapping(10, 90, 10)));
+  EXPECT_THAT(layout.take_changes(), IsEmpty());
 }
 
 TEST(MemoryMap, ASurveyFindsAnySplitsAndHoles) {

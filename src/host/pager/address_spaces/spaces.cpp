@@ -367,6 +367,16 @@ void Spaces::on_exec(programs::ProcessId process) {
   const AddressSpaceId id = bound->second;
   unbind(entries_.at(id));
   remove_if_dead(id);  // it lives on if another process shares it
+  if (entries_.contains(id)) orphaned_.push_back(id);
+}
+
+// Its detaches belong to the process that leaves it last.
+void Spaces::find_heir(AddressSpaceId id) {
+  for (const pid_t pid : wiring_.server->node_pids()) {
+    if (find(id) == nullptr || owner(id).process != 0) return;
+    const pid_t host_pid = host_thread(pid);
+    if (ProcessMappings(host_pid).memory() == find(id)->userfault().state().memory) identify(id, host_pid);
+  }
 }
 
 void Spaces::on_exit(programs::ProcessId process) { on_exec(process); }
@@ -397,6 +407,9 @@ bool Spaces::on_recount() {
 
 void Spaces::poll() {
   settle_all();
+  for (const AddressSpaceId id : std::exchange(orphaned_, {})) {
+    if (find(id) != nullptr && find(id)->alive()) find_heir(id);
+  }
   absl::erase_if(late_, [&](AddressSpaceId id) {
     const auto entry = entries_.find(id);
     if (entry == entries_.end()) return true;

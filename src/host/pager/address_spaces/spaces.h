@@ -104,6 +104,7 @@ class Spaces final : public programs::ProcessObserver {
   void bind(Entry& entry, const programs::Identity& who);
   void unbind(Entry& entry);
   void identify(AddressSpaceId id, pid_t host_thread);
+  void find_heir(AddressSpaceId id);
   void read_events(AddressSpaceId id);
   void apply(Entry& entry, const uffd_msg& event);
   void settle(Entry& entry);
@@ -127,6 +128,7 @@ class Spaces final : public programs::ProcessObserver {
   absl::node_hash_map<AddressSpaceId, Entry> entries_;
   absl::flat_hash_map<programs::ProcessId, AddressSpaceId> by_process_;
   absl::flat_hash_map<uint32_t, size_t> per_user_;
+  std::vector<AddressSpaceId> orphaned_;      // since the last poll, their processes have left them alive
   absl::flat_hash_set<AddressSpaceId> late_;  // their events are left unread, since none could be answered
   absl::flat_hash_set<AddressSpaceId> unsettled_;  // with events, children or faults that wait for settle()
   absl::flat_hash_set<AddressSpaceId> unwatched_;  // the server would not report their ends in time
