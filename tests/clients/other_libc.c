@@ -3,8 +3,6 @@
 #include <errno.h>
 #include <linux/futex.h>
 #include <pthread.h>
-#include <stdio.h>
-#include <stdlib.h>
 #include <string.h>
 #include <sys/shm.h>
 #include <sys/syscall.h>
@@ -30,20 +28,6 @@ static struct robust_list_head head = {{&head.list}, -8, NULL};
 
 static long register_own_list(void) { return syscall(SYS_set_robust_list, &head, sizeof head); }
 
-// Holds a robust lock at a segment's start until its input ends.
-static void hold(int segment) {
-  struct {
-    long owner;
-    struct robust_list link;
-  }* lock = shmat(segment, NULL, 0);
-  lock->owner = syscall(SYS_gettid);
-  lock->link.next = &head.list;
-  head.list.next = &lock->link;
-  puts("held");
-  fflush(stdout);
-  getchar();
-}
-
 static void* nothing(void* unused) { return unused; }
 
 static long run_thread(void) {
@@ -55,7 +39,6 @@ int main(int argc, char** argv) {
   for (int i = 1; i < argc; ++i) {
     if (strcmp(argv[i], "attach") == 0 && attach() != 0) return 1;
     if (strcmp(argv[i], "list") == 0 && register_own_list() != 0) return 1;
-    if (strcmp(argv[i], "hold") == 0) hold(atoi(argv[i + 1]));
     if (strcmp(argv[i], "thread") == 0 && run_thread() != 0) return 1;
   }
   return 0;

@@ -43,8 +43,10 @@ def test_another_build_of_glibc_is_warned_of_robust_mutexes_once(cluster, level)
 
 
 @pytest.mark.parametrize("actions", ["list attach attach", "attach list list"])
-def test_a_robust_list_of_another_kind_is_warned_of_once(cluster, actions):
-    assert warnings(cluster, "other-libc", actions) == [True]
+def test_a_robust_list_of_another_kind_is_refused_beside_a_segment(cluster, actions):
+    done = cluster.run(0, [FOLDER / "other-libc", *actions.split()], check=False)
+    assert done.returncode == 1 and done.stderr.count("cannot have both robust mutexes and shared memory") == 1
+    assert warnings(cluster, "other-libc", actions.split()[0]) == []
 
 
 def test_a_program_that_cannot_make_a_robust_mutex_is_not_warned(cluster):

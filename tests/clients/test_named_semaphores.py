@@ -298,16 +298,31 @@ def test_nor_is_it_told_that_another_nodes_semaphore_is_missing(cluster, name, m
     assert done.stdout.split() == ["ELOOP"] and "in use on another node" in done.stderr
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: semaphore-file-spans-spaces")
-def test_two_key_spaces_on_one_node_do_not_share_a_musl_semaphore(cluster, key, name, musl):
-    def run(space, *actions):
-        return cluster.command(0, [musl, *actions]), os.environ | {"KEYSPAN_SPACE": f"{space}-{key}"}
+@pytest.mark.parametrize("maker, opener", [("musl", "musl"), ("unloaded", "unloaded"), ("unloaded", "preloaded")])
+def test_two_key_spaces_on_one_node_do_not_share_a_semaphores_file(cluster, key, name, musl, unloaded, maker, opener):
+    programs = {"unloaded": unloaded, "preloaded": USER, "musl": musl}
+    first, second = (os.environ | {"KEYSPAN_SPACE": f"{space}-{key}"} for space in ("first", "second"))
+    create = f"open:{name}:c:0600:3"
+    holder = cluster.start(0, [programs[maker], create, "pause"], env=first, **PIPES)
+    assert holder.stdout.readline() == "0\n"
+    done = cluster.run(0, [programs[opener], create, f"unlink:{name}"], env=second)
+    assert done.stdout.split() == ["ELOOP"] * 2 and "in another key space" in done.stderr
+    assert cluster.run(0, [programs[opener], create], env=first).stdout == "0\n"
+    resume(holder)
+    assert cluster.run(0, [programs[opener], create, f"unlink:{name}"], env=second).stdout.split() == ["0", "0"]
 
-    command, environment = run("first", f"open:{name}:c:0600:3", "pause")
-    with subprocess.Popen(command, env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as first:
-        first.stdout.readline()
-        command, environment = run("second", f"open:{name}:c:0600:5", "value")
-        assert subprocess.run(command, env=environment, capture_output=True, text=True).stdout.split()[-1] != "3"
+
+@pytest.mark.parametrize("program", [USER, PER_MACHINE], ids=["plain", "per-machine"])
+def test_a_removal_from_outside_earns_the_next_opener_a_message(cluster, name, program):
+    create = f"open:{name}:c:0600:1"
+    answers(cluster, 0, create)
+    user = paused(cluster, 1, [create], [])
+    for pid in Path(f"/proc/{user.pid}/task/{user.pid}/children").read_text().split():
+        Path(f"/proc/{pid}/root/dev/shm/sem.{name[1:]}").unlink(missing_ok=True)
+    resume(user)
+    messages = "".join(cluster.run(node, [program, create]).stderr for node in (0, 1, 2, 0, 1))
+    assert messages.count("has kept its value") == 1
+    assert answers(cluster, 0, f"unlink:{name}", create, f"unlink:{name}", create) == ["0"] * 4
 
 
 @pytest.mark.parametrize("node", [0, 1])
@@ -473,6 +488,29 @@ def test_a_lock_that_is_made_unseen_in_a_mapped_file_is_not_silent(cluster, key,
     (tmp_path / "file").write_bytes(bytes(4096))
     answers(cluster, 0, f"attach:{key}")
     assert "cannot guard the segment" in cluster.run(1, [program, f"attach:{key}", f"file:{tmp_path}/file", lock]).stderr
+
+
+@pytest.mark.parametrize("order", [1, -1], ids=["segment first", "file first"])
+def test_two_machines_that_map_one_path_beside_one_segment_earn_a_message(cluster, key, tmp_path, order):
+    def errors(node, path, *variables):
+        cluster.run(node, ["truncate", "--size=4096", path])
+        return cluster.run(node, ["env", *variables, USER, *[f"attach:{key}", f"file:{path}"][::order], "spin"]).stderr
+
+    for node in (0, 1):
+        assert errors(node, f"/dev/shm/own-{key}-{node}") == errors(node, tmp_path / "common") == ""
+    assert errors(1, f"/dev/shm/{key}") == errors(1, f"/dev/shm/{key}") == ""
+    assert errors(0, f"/dev/shm/{key}").count("cannot guard the segment") == 1
+    assert errors(0, f"/dev/shm/{key}", "KEYSPAN_LOCKS=local") == ""
+
+
+def test_a_library_may_map_one_path_on_every_machine(cluster, key):
+    script = f"""import ctypes, os
+libc, library = ctypes.CDLL(None), ctypes.CDLL("{cluster.directory.parent}/mapper.so")
+libc.shmat(libc.shmget({key}, 1, 0o1600), None, 0)
+assert library.map(os.open("/dev/shm/{key}", os.O_RDWR | os.O_CREAT))"""
+    source = "#include <sys/mman.h>\nint map(int file) { return mmap(0, 1, PROT_WRITE, MAP_SHARED, file, 0) != MAP_FAILED; }"
+    run_checked(["gcc", "-shared", "-fPIC", "-x", "c", "-", "-o", cluster.directory.parent / "mapper.so"], input=source)
+    assert [cluster.run(node, ["/usr/bin/python3", "-c", script]).stderr for node in (0, 1)] == ["", ""]
 
 
 def test_a_semaphore_outlives_the_node_that_made_it(name):

@@ -41,11 +41,10 @@ Concern concern_of_clone(pid_t thread, uint64_t flags, const Space* space) {
 // A thread's robust list gives the layout of its libc's mutexes. glibc registers one whether or not it has a
 // use for it. musl asks first if the mutex is robust.
 bool may_hide_robust_mutexes(pid_t thread, uint64_t list, const Space& space) {
-  constexpr long kGlibcOffset = -32;
   constexpr long kMuslOffset = -28;
   robust_list_head head{};
   if (!peek(thread, list, &head, sizeof(head)) || head.futex_offset == kMuslOffset) return false;
-  return head.futex_offset != kGlibcOffset || space.may_set_robust_unseen();
+  return head.futex_offset != shim::kGlibcsRobustOffset || space.may_set_robust_unseen();
 }
 
 bool makes_code(const programs::SystemCall& call) {

@@ -4,7 +4,6 @@
 // so it is plain data.
 
 #include <cstdint>
-#include <initializer_list>
 
 #include "base/fields.h"
 
@@ -26,19 +25,5 @@ struct Memo {
 
   KS_FIELDS(name, value, author, expendable)
 };
-
-// Keeps the names of different facts apart.
-enum class Topic : uint64_t { PathsKey = 1, FilesKey, KeysFile, MappedPath };
-
-// Never 0.
-template <class... Parts>
-constexpr uint64_t digest(Parts... parts) {
-  uint64_t hash = 0;
-  for (const uint64_t part : {static_cast<uint64_t>(parts)..., uint64_t{0}}) {
-    hash = (hash ^ part) * 0x9e3779b97f4a7c15;
-    hash ^= hash >> 29;
-  }
-  return hash | 1;
-}
 
 }  // namespace keyspan::sysv

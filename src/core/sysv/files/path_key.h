@@ -3,14 +3,15 @@
 // Gives the local files that machines have at one path one ftok key in a key space. The shim runs this, so
 // it needs no C++ runtime. See journal/decisions/one-key-for-one-path.md.
 //
-// A *claim* is a key and the path for which it was first made. Memos hold the claims of paths, files and keys.
-// While one machine alone uses a path, its claim is that of the file there, as on Linux. A second machine
-// fixes it, and fixes the key's too, so that no file that gets the same inode later has that key.
+// A *claim* is a key and the path for which it was first made. Memos hold the claims of paths, files and
+// keys. While one machine alone uses a path, its claim is that of the file there, as on Linux. A second
+// machine fixes it, and fixes the key's too, so that no file that gets the same inode later has that key.
 
 #include <cerrno>
 #include <cstdint>
 
 #include "sysv/files/memo.h"
+#include "sysv/files/memo_names.h"
 #include "sysv/files/sighting.h"
 
 namespace keyspan::sysv {

@@ -20,6 +20,9 @@ std::optional<long> refusal_to_link(uintptr_t draft, std::string_view name);
 
 std::optional<long> refusal_to_open(const char* path, std::string_view name);
 
+// For a file that exists. Drops its claim unless it refuses.
+std::optional<long> refusal_to_unlink(const char* path, std::string_view name);
+
 // As semaphore_file_call, for a path that is not one of glibc's.
 std::optional<long> musl_file_call(const programs::SystemCall& call, const char* path);
 

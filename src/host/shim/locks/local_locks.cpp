@@ -15,6 +15,7 @@
 
 #include "shim/ipc/calls.h"
 #include "shim/ipc/seat.h"
+#include "shim/locks/mapped_paths.h"
 #include "shim/runtime/agent.h"
 #include "shim/runtime/kernel.h"
 #include "shim/runtime/latest.h"
@@ -27,10 +28,6 @@ KS_NEXT(sem_init, int(sem_t*, int, unsigned))
 KS_NEXT(pthread_barrier_init, int(pthread_barrier_t*, const pthread_barrierattr_t*, unsigned))
 KS_NEXT(pthread_rwlock_init, int(pthread_rwlock_t*, const pthread_rwlockattr_t*))
 KS_NEXT(pthread_spin_init, int(pthread_spinlock_t*, int))
-
-constexpr char kRemedy[] =
-    "Put the lock in a System V segment, or use sem_open in a dynamic program with KEYSPAN_LOCKS=cluster. If "
-    "no such lock guards a segment, set KEYSPAN_LOCKS=local.";
 
 struct Range {
   std::atomic<uintptr_t> start;
@@ -61,18 +58,18 @@ void review(int id) {
       warn(
           "this program's named semaphore is this machine's own, and cannot keep other nodes out of its "
           "segment. ",
-          kRemedy);
+          kLockRemedy);
   } else if (has_lock) {
     die("refused: this program has a segment from another node, and a semaphore or lock in /dev/shm or a "
         "mapped file, which each machine has for itself. ",
-        kRemedy);
+        kLockRemedy);
   } else if (!has_foreign_segment.exchange(true)) {
     warn(has_file_lock ? "this program has a segment from another node, and locks a local file, which each "
                          "machine has for itself. That lock cannot guard the segment. "
                        : "this program has a segment from another node, and memory from shm_open or a mapped "
                          "file, which each "
                          "machine has for itself. A lock in that memory cannot guard the segment. ",
-         kRemedy);
+         kLockRemedy);
   }
 }
 
@@ -91,7 +88,7 @@ bool knows_foreign_segment() {
 
 bool refuse(const char* why) {
   static constinit std::atomic<bool> warned = false;
-  if (!warned.exchange(true)) warn(why, kRemedy);
+  if (!warned.exchange(true)) warn(why, kLockRemedy);
   return false;
 }
 
@@ -109,6 +106,7 @@ LockScope declared_lock_scope() {
 void note_segment(int id) {
   segments.add(id);
   review(id);
+  compare_mapped_paths(id);
 }
 
 void note_local_semaphore() { note(has_local_semaphore); }

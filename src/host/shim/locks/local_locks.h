@@ -12,6 +12,10 @@
 
 namespace keyspan::shim {
 
+inline constexpr char kLockRemedy[] =
+    "Put the lock in a System V segment, or use sem_open in a dynamic program with KEYSPAN_LOCKS=cluster. If "
+    "no such lock guards a segment, set KEYSPAN_LOCKS=local.";
+
 // What KEYSPAN_LOCKS says that named semaphores are for. Local also vouches for the locks in files.
 enum class LockScope : uint8_t { Unsaid, Local, Cluster };
 LockScope declared_lock_scope();

@@ -18,11 +18,14 @@
 #include <cstring>
 #include <utility>
 
+#include "abi/path_hash.h"
+#include "shim/files/sightings.h"
 #include "shim/ipc/seat.h"
 #include "shim/loader/loaded_object.h"
 #include "shim/locks/claimed_files.h"
 #include "shim/locks/local_locks.h"
 #include "shim/locks/semaphore_segment.h"
+#include "shim/runtime/agent.h"
 #include "shim/runtime/bad_pointers.h"
 #include "shim/runtime/descriptors.h"
 #include "shim/runtime/kernel.h"
@@ -62,7 +65,8 @@ class LocalFile {
 
   bool is_semaphore() const { return type() == S_IFREG; }
 
-  void mark() const { raw(SYS_symlink, "kept by keyspan", path_); }
+  // False if something is there already.
+  bool mark() const { return raw(SYS_symlink, "kept by keyspan", path_) == 0; }
 
   void unmark() const {
     if (type() == S_IFLNK) raw(SYS_unlink, path_);
@@ -173,6 +177,26 @@ sem_t* open_on_machine(const char* name, int flags, mode_t mode, unsigned value)
   return semaphore;
 }
 
+// Call after making the link. If this machine had one for the same semaphore, a process outside Keyspan has
+// removed it, which on Linux would have ended the semaphore.
+void note_new_link(const LocalFile& file, long id) {
+  sysv::Sighting folder;
+  if (sight_by_name(AT_FDCWD, kSemaphoreFolder, folder) != 0) return;
+  sysv::Memo memo{.name = sysv::digest(sysv::Topic::SemaphoreLink, folder.device,
+                                       devices::PathHash().add(file.name()).whole()),
+                  .author = folder.device,
+                  .expendable = 1};
+  if ((ask_cluster(memo) & sysv::Memo::kValueMask) == id + 1) {
+    warn(
+        "a process outside Keyspan has removed this named semaphore's file, but the semaphore is the "
+        "cluster's and "
+        "has kept its value. To end it, remove the file under `keyspan run`: ",
+        file.path());
+  }
+  memo.value = id + 1;
+  ask_cluster(memo);
+}
+
 sem_t* open_on_cluster(const LocalFile& file, int flags, mode_t mode, unsigned value) {
   const SemaphoreSegment segment(file.name());
   sem_t initial{};
@@ -185,6 +209,7 @@ sem_t* open_on_cluster(const LocalFile& file, int flags, mode_t mode, unsigned v
   }
   const SemaphoreSegment::Opened opened = segment.open(flags, mode, initial);
   if (opened.id < 0) return fail(opened.id);
+  if (file.mark()) note_new_link(file, opened.id);
   sem_t* semaphore = open_semaphores.add(opened);
   return semaphore != nullptr ? semaphore : fail(-ENOMEM);
 }
@@ -192,12 +217,8 @@ sem_t* open_on_cluster(const LocalFile& file, int flags, mode_t mode, unsigned v
 // Empty if the file is libc's to remove.
 std::optional<long> unlink_on_cluster(const LocalFile& file) {
   if (belongs_to_open_mpi(file) || !may_use_cluster(file)) return std::nullopt;
-  const SemaphoreSegment segment(file.name());
-  if (file.is_semaphore()) {
-    segment.drop_claim();
-    return std::nullopt;
-  }
-  const long result = segment.remove();
+  if (file.is_semaphore()) return refusal_to_unlink(file.path(), file.name());
+  const long result = SemaphoreSegment(file.name()).remove();
   if (result == 0 || result == -ENOENT) file.unmark();
   return result;
 }
@@ -262,7 +283,8 @@ KS_REPLACE(sem_t*, sem_open, const char* name, int flags, mode_t mode, unsigned 
     return refusal ? fail(*refusal) : open_on_machine(name, flags, mode, value);
   }
   // Each kind of creator looks for the other's semaphore last, so that racing ones end up with the same.
-  if (creates && shares_within_machine(__builtin_return_address(0))) {
+  if (creates && shares_within_machine(__builtin_return_address(0)) &&
+      !SemaphoreSegment(file.name()).may_exist()) {
     file.unmark();
     if (!SemaphoreSegment(file.name()).may_exist()) {
       sem_t* semaphore = open_on_machine(name, flags, mode, value);
@@ -271,9 +293,7 @@ KS_REPLACE(sem_t*, sem_open, const char* name, int flags, mode_t mode, unsigned 
     file.mark();
   }
   sem_t* semaphore = open_on_cluster(file, flags, mode, value);
-  if (semaphore == SEM_FAILED) return semaphore;
-  file.mark();
-  if (!file.is_semaphore()) return semaphore;
+  if (semaphore == SEM_FAILED || !file.is_semaphore()) return semaphore;
   open_semaphores.close(semaphore);
   return open_on_machine(name, flags, mode, value);
 }

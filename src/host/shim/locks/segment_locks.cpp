@@ -1,5 +1,6 @@
 #include "shim/locks/segment_locks.h"
 
+#include <linux/futex.h>
 #include <pthread.h>
 
 #include <atomic>
@@ -9,6 +10,7 @@
 #include "shim/runtime/agent.h"
 #include "shim/runtime/kernel.h"
 #include "shim/runtime/next.h"
+#include "shim/runtime/own_memory.h"
 
 namespace keyspan::shim {
 namespace {
@@ -53,9 +55,13 @@ bool allows_robust_mutexes() {
   return true;
 }
 
-void suspect_robust_mutexes() {
+bool allows_robust_list(uintptr_t list) {
+  robust_list_head head{};
+  if (OwnMemory().read(list, &head, sizeof(head)) && head.futex_offset != kGlibcsRobustOffset)
+    return allows_robust_mutexes();
   may_make_robust_mutexes = true;
   warn_of_both();
+  return true;
 }
 
 bool allows_segments() {

@@ -18,11 +18,13 @@ inline constexpr int kSetRobustCall = SYS_security;
 // Returns what that function is to return.
 long set_robust(uintptr_t attributes);
 
-// The program's libc could make such a mutex unseen. If it also asks for a segment, it is told so once.
-void suspect_robust_mutexes();
-
 // Each says why if it gives false.
 bool allows_robust_mutexes();
 bool allows_segments();
+
+// For set_robust_list. A list of an unknown layout counts as a robust mutex. glibc registers one in any case,
+// so an unknown build of it only earns a message, once it also asks for a segment.
+inline constexpr long kGlibcsRobustOffset = -32;
+bool allows_robust_list(uintptr_t list);
 
 }  // namespace keyspan::shim

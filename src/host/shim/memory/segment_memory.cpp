@@ -11,6 +11,7 @@
 #include <span>
 
 #include "shim/locks/local_locks.h"
+#include "shim/locks/mapped_paths.h"
 #include "shim/memory/foreign_code.h"
 #include "shim/memory/memory_hooks.h"
 #include "shim/memory/segment.h"
@@ -237,16 +238,23 @@ bool segment_syscall(long number, const long (&arguments)[6], long& result) {
   return made.has_value();
 }
 
-KS_EXPORT void* mmap(void* start, size_t length, int access, int flags, int fd, off_t offset) noexcept {
+static void* map_for(const void* caller, void* start, size_t length, int access, int flags, int fd,
+                     off_t offset) {
   if ((flags & MAP_FIXED) != 0 && (access & PROT_EXEC) == 0 && !shares_file(access, flags)) {
     if (auto* next = leave_to_successor<decltype(::mmap)>(Hookable::Map, start, length))
       return next(start, length, access, flags, fd, offset);
   }
-  return reinterpret_cast<void*>(to_libc(map(address(start), length, access, flags, fd, offset)));
+  const long result = map(address(start), length, access, flags, fd, offset);
+  if (shares_file(access, flags) && !failed(result)) note_mapped_path(fd, caller);
+  return reinterpret_cast<void*>(to_libc(result));
+}
+
+KS_EXPORT void* mmap(void* start, size_t length, int access, int flags, int fd, off_t offset) noexcept {
+  return map_for(__builtin_return_address(0), start, length, access, flags, fd, offset);
 }
 
 KS_EXPORT void* mmap64(void* start, size_t length, int access, int flags, int fd, off_t offset) noexcept {
-  return shim::mmap(start, length, access, flags, fd, offset);
+  return map_for(__builtin_return_address(0), start, length, access, flags, fd, offset);
 }
 
 KS_EXPORT int munmap(void* start, size_t length) noexcept {

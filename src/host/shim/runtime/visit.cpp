@@ -94,8 +94,7 @@ std::optional<long> before(Visit& visit) {
     case SYS_get_robust_list:  // by which musl asks whether it may make such a mutex
       return a != 0 || allows_robust_mutexes() ? std::nullopt : std::optional(-ENOTSUP);
     case SYS_set_robust_list:
-      suspect_robust_mutexes();
-      return std::nullopt;
+      return allows_robust_list(a) ? std::nullopt : std::optional(-ENOTSUP);
     case SYS_write:
     case SYS_pwrite64:
     case SYS_writev:
