@@ -332,6 +332,8 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md), and an accoun
 | [narrow-path-flaps](bugs/narrow-path-flaps.md) | A path that dropped large packets was left and retaken for ever |
 | [narrow-port-expels-healthy](bugs/narrow-port-expels-healthy.md) | The council's knock could not tell which node had the narrow port |
 | [nattch-after-mprotect](bugs/nattch-after-mprotect.md) | shm_nattch forgets pieces that Linux keeps apart |
+| [inexact-statistics](bugs/inexact-statistics.md) | Attempts at exact shm_nattch, shm_lpid and shm_rss |
+| [script-misses-listing](bugs/script-misses-listing.md) | Scripts could not open /proc/sysvipc |
 | [nested-run-kills-server](bugs/nested-run-kills-server.md) | Ending a nested run as it started killed earlier runs' programs |
 | [new-advice](bugs/new-advice.md) | Newer advice removed nothing, or never returned |
 | [new-node-looks-dead](bugs/new-node-looks-dead.md) | A node that was cut off for a moment said that a live process did not exist |

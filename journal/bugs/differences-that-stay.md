@@ -39,6 +39,9 @@ A page table cannot allow that store and stop the wake, and the answer to a faul
 libc's own wakes now pass the shim, so a filter could tell them from hidden ones in a process that has a segment. But the filter is set before the program starts, and one that is added at `shmat` can have no listener and would outlive `exec`.
 
 ## robust-mutex-stays-held
+This is now refused where there is evidence. A list whose layout is neither glibc's nor musl's was registered on purpose, so it counts as a robust mutex: `shmat` or `set_robust_list`, whichever comes second, gives ENOTSUP
+(`test_a_robust_list_of_another_kind_is_refused_beside_a_segment`). An unknown build of glibc is still only warned, for the reason below.
+
 The kernel marks a dead owner's lock while the thread exits, when it no longer waits for a page. The tracer could walk the list at an exit stop, but would need the dying process to fetch the page for
 it, and a crashed machine has no such stop. Refusing is no better: a libc may register a list for every thread, as glibc does, so programs that never make such a mutex would be refused. They get a warning.
 
@@ -46,6 +49,8 @@ A trial had the tracer mark the locks at an exit stop, with `process_vm_writev`.
 After a crash the lock stayed held: the list that names it was in the dead machine's private memory, so no fix is possible there. The write is also no compare-and-swap, and can erase a waiter's bit. It was undone, since a SIGKILL that waits for the network is worse.
 
 ## inexact-statistics
+Each part was [tried later](inexact-statistics.md), and two were mostly fixed.
+
 `shm_rss` counts [pages that were granted ahead](../decisions/segment-statistics.md). Only a fault at each first touch could tell them apart, which is to give up reading and writing ahead.
 
 For `shm_lpid`, the agent follows address spaces, and learns only that one has ended. Which of several processes left it last is decided inside the kernel's exit, which reports no order.

@@ -34,3 +34,12 @@ A message for every such mapping would come from every rank of every job.
 The model tester `b-clients` found that each of a static SQLite's locks then took two visits of the shim, 280 µs. The tracer now reads the lock first, and visits only for one that may be a mutex.
 It also found that every Java program got the message, for the one lock that the JVM tries on a file of its own. A tried lock now counts from its second use
 (`test_a_lock_that_is_tried_once_earns_none`).
+
+## One path on two machines gets it too
+If two machines share a segment, and each maps its own file at one path, then on one machine they would have shared that memory. A [memo](../decisions/one-key-for-one-path.md) for the segment and the path holds the first
+machine's device, and a process with another device gets the message (`test_two_machines_that_map_one_path_beside_one_segment_earn_a_message`).
+
+It is not refused, since the file may be a cache for each machine. Java's file is named by a pid, which is unique in the cluster. But PMIx, as far as we know, names its files by job and step alone, so only mappings by the executable, or by a library that imports `shmat`, count
+(`test_a_library_may_map_one_path_on_every_machine`). Each pair of a process's last 8 segments and last 16 files costs one round trip.
+
+Still silent are files at different paths, and `O_EXCL` lock files, which look like any temporary file.

@@ -50,3 +50,7 @@ check what `pthread_mutex_init` returns.
 ## A local node's /dev/shm
 A folder in the machine's `/dev/shm` for each node needs no mount, but `ftok("/dev/shm")` then differs between nodes,
 as it does not between machines. The conformance suite caught that. Each node has a tmpfs.
+
+## Why the guess stays
+A name that is guessed to be local is wrong only if it guards something that machines share. Beside another node's segment the process is ended with a message, and beside a keyed one of its own it is warned. What remains is a library's semaphore that guards queues or a shared file.
+A message for that would reach every library that rightly wants one for each machine, and dropping the guess lost a record in the trial above. `KEYSPAN_LOCKS` is the user's word either way.
