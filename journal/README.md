@@ -70,6 +70,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 
 - [Serving static programs and inline calls](decisions/tracing-static-programs.md)
 - [Inline calls in libraries and generated code](decisions/inline-calls.md)
+- [Holding a process in its exit](decisions/held-exits.md)
 - [Calls and functions that the tracer cannot find](decisions/hidden-calls.md)
 - [Programs that bring their own libc](decisions/old-libcs.md)
 - [One key for one file](decisions/ftok.md)

@@ -1,5 +1,8 @@
 # A busy segment's status could miss an exit
 
+**The wait under "Cost" is fixed.** From the second round on, the home counts a fork at once but keeps its answer, and `fork` waits for that answer for up to 0.2 s. So forks pause for a round, and agents need not know of rounds.
+The test is `Witnesses.AProcessThatForksWheneverItCanDoesNotKeepACallWaiting`.
+
 **Found by** the authors of 0.4.0, who listed it. `IPC_STAT` asks every node that maps the segment which processes have ended, and asks again
 if a count changes meanwhile. After six rounds it answered anyway, with a line in the log.
 

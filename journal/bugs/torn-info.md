@@ -1,4 +1,7 @@
-# MSG_INFO gave a count that was never true (partly open)
+# MSG_INFO gave a count that was never true
+
+**The part that was left open below is fixed.** Any removal between the first and last survey now spoils a count, which makes it exact. For it to end, a last detach waits in the standstill as a removal does.
+That is safe because nobody can know of it yet: [exits are held](../decisions/held-exits.md), and `shmdt` and `munmap` now wait for the home's answer however long it takes. An `exec` that was not held cannot wait, and costs another try.
 
 **Found by** the model tester `calls`. A process always had one or two queues, and under 3% packet loss MSG_INFO on another
 node said 0 or 3. SEM_INFO and SHM_INFO share the code.

@@ -1,4 +1,6 @@
-# Two ends on two nodes can be applied in the wrong order (open)
+# Two ends on two nodes can be applied in the wrong order
+
+**Fixed** by [holding each exit](../decisions/held-exits.md) until its undo is committed. The claim below that a SIGKILL cannot be held was wrong. The test is now in `tests/clients/test_exits.py`, and passes.
 
 **Found by** the authors of 0.4.0. One process has posted with SEM_UNDO and another has taken that unit with it. If the taker ends first the
 value ends at 0. If the poster does, its undo is clamped and the value ends at 1. The order also shows in GETPID and `shm_lpid`.

@@ -1,5 +1,7 @@
 # A user could put another's pid in shm_lpid
 
+The exit bell, which the last section is about, [has been deleted](../decisions/held-exits.md), so nothing here is still open.
+
 **Found by** a model [reading the agent's guards](../decisions/guarding-the-agent.md), before 0.4.0.
 
 **How it showed.** A child in a pid namespace of its own took the number of another user's process, and called `shmdt`. The segment's `shm_lpid` then named that process.

@@ -30,3 +30,6 @@ SIGKILL to all four by pid opens the gap again. The same test shows it, as an ex
 | an io_uring that has the descriptor registered, and is mapped in each program | the best lead. In a small program outside Keyspan, a read of an absent page then went on waiting after the last close, where it had given zero. It was not built into the agent: every program would get a mapping, the ring would have to be closed to its user, and many sites turn io_uring off |
 
 Any holder that is a process, or is kept by one, can be killed with the rest. So a cure must lie in the programs' own address spaces or descriptor tables.
+
+[Held exits](../decisions/held-exits.md) offer a holder that SIGKILL cannot end: an anchor inside the programs' namespace would wait at the gate with the table still open. But that table also keeps the gate open.
+If every process outside were killed, as when a container ends, nobody could let it go, and the node's processes would be stuck for good. So it was not built.

@@ -1,5 +1,7 @@
 # An end whose home is silent
 
+The undo of a [held exit](held-exits.md) no longer enters this barrier.
+
 ## Problem
 Every call, `wait` and save on a node waited until the homes had confirmed each end on it. With both copies of one set
 paused, one exit stopped the node until they came back, even with no adjustment left. A detach, or a call under way at

@@ -1,5 +1,7 @@
 # Seeing a process end
 
+The exit bell, and the settling in `wait` and `read`, have been deleted. [Held exits](held-exits.md) replace them.
+
 ## Problem
 On Linux, undo is applied before anyone can see that the process has ended. A socket cannot tell the agent, since
 programs close all descriptors and undo outlives exec. A pidfd is ready only after the dead process's pipes read EOF.

@@ -52,6 +52,15 @@ def is_dead(pid):
     return state(pid) in (None, "Z", "X")
 
 
+def runs_no_further(pid):
+    """Whether it is in its exit, or has a SIGKILL pending. Its end may still wait for its node."""
+    try:
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+        return bool(int(fields[6]) & 4 or int(fields[28]) & 256)  # PF_EXITING, SIGKILL
+    except (FileNotFoundError, ProcessLookupError):
+        return True
+
+
 def program_of(runner):
     """The machine's pid for the program that a `keyspan run` started."""
 

@@ -120,7 +120,7 @@ def test_programs_are_dead_before_their_node_is_expelled(cluster, folder, victim
 def holders_of_pages(node):
     """The processes that share a node's descriptors, and the one whose end kills its programs, by role."""
     holders = {role: node[role + "_pid"] for role in ("agent", "warden", "init")}
-    return holders | {"anchor": child_named(holders["init"], "page-anchor"), "limit": child_named(holders["warden"], "task-limit")}
+    return holders | {"anchor": child_named(holders["init"], "page-anchor"), "reaper": child_named(holders["init"], "keyspan-reaper")}
 
 
 def chosen(victims, holders):
@@ -134,7 +134,7 @@ def chosen(victims, holders):
 @pytest.mark.parametrize(
     "victims",
     [
-        *["agent", "warden", "agent warden", "agent warden init", "agent warden anchor", "anchor warden agent", "limit agent warden"],
+        *["agent", "warden", "agent warden", "agent warden init", "agent warden anchor", "anchor warden agent", "reaper agent warden"],
         *["by cgroup", "by command line"],
         pytest.param("agent warden init anchor", marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: all-holders-killed")),
     ],
@@ -163,6 +163,6 @@ def test_programs_that_wait_for_a_page_die_without_reading_zeros(cluster, victim
         os.close(victim)
     time.sleep(0.1)
     hog.terminate()
-    eventually(lambda: all(map(is_dead, programs)))
+    eventually(lambda: all(map(runs_no_further, programs)))
     cluster.drill("crash", 3)
     assert [reader.communicate(timeout=PATIENCE)[0] for reader in readers] == [""] * len(readers)

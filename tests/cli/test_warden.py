@@ -436,13 +436,13 @@ def test_programs_die_with_their_guards(node, folder, victim):
     node.expect("gone")
 
 
-@pytest.mark.parametrize("victim", ["warden", "limit"])
-def test_the_task_limit_ends_with_the_programs(node, folder, victim):
+@pytest.mark.parametrize("victim", ["warden", "reaper"])
+def test_the_reaper_ends_with_the_programs(node, folder, victim):
     spinner = Spinner(node, 0, folder)
-    pids = {"warden": node.warden_pid, "limit": child_named(node.warden_pid, "task-limit")}
+    pids = {"warden": node.warden_pid, "reaper": child_named(node.init_pid, "keyspan-reaper")}
     os.kill(pids[victim], signal.SIGKILL)
     assert "was killed" in spinner.last_words()
-    eventually(lambda: is_dead(pids["limit"]))
+    eventually(lambda: is_dead(pids["reaper"]))
 
 
 def test_programs_die_with_the_agent_and_the_next_one_tidies_up(node, folder):
@@ -453,6 +453,18 @@ def test_programs_die_with_the_agent_and_the_next_one_tidies_up(node, folder):
     eventually(lambda: is_dead(node.warden_pid) and is_dead(node.init_pid))
     with LoneNode(node.run_dir):
         assert not cgroup.exists()
+
+
+def test_a_dead_agents_programs_are_not_seen_to_end_before_its_lease(node, folder):
+    spinner = Spinner(node, 0, folder)
+    lease_end = boot_time() + node.LEASE
+    for _ in range(2):  # the lease is renewed between the two
+        node.tell("renew-lease")
+    node.agent.kill()
+    eventually(lambda: is_dead(spinner.pid))
+    assert boot_time() > lease_end
+    with LoneNode(node.run_dir):  # which removes the cgroup
+        pass
 
 
 def test_expulsion_kills_frozen_programs_and_says_why(node, folder):
@@ -507,7 +519,8 @@ def test_a_program_moved_out_of_its_cgroup_is_killed_instead_of_frozen(node, fol
 
 def test_a_freeze_does_not_take_a_signals_relay_for_a_program(node):
     """Like the agent's relay, the child is born from outside the node, and has no exit signal."""
-    script = f"""$| = 1; open $node, '/proc/{node.init_pid}/ns/pid'; syscall(308, fileno $node, 0) == 0 or die;
+    reaper = child_named(node.init_pid, "keyspan-reaper")
+    script = f"""$| = 1; open $node, '/proc/{reaper}/ns/pid'; syscall(308, fileno $node, 0) == 0 or die;
         if (syscall 56, 0, 0, 0, 0, 0) {{ waitpid -1, 0x40000000 }} else {{ syswrite STDOUT, $_ while sysread STDIN, $_, 99 }}"""
     with subprocess.Popen(["perl", "-e", script], bufsize=0, **PIPES) as relay:
         relay.stdin.write(b"born\n")

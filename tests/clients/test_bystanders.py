@@ -53,15 +53,8 @@ def test_an_end_whose_home_is_silent(leaves, tmp_path):
             if leaves == "a call":
                 victim.begin(f"semop({far}, (0, 5, UNDO))")
                 victim.await_call()
-                victim.signal(signal.SIGKILL)  # its end waits for the call
-            else:
-                victim.kill()
-                witness.begin(question)
+            victim.kill_unseen()
             assert bystander(f"semop({near}, (0, 1, 0)), os.system('true')") == (0, 0)
-            if leaves != "a call":
-                other.begin(question)
-        if leaves == "a call":
-            assert victim.result() == "ended"
-            witness.begin(question)
-            other.begin(question)
-        assert (witness.result(), other.result()) == (undone, undone)
+            assert not victim.is_seen_to_end()
+        assert victim.result() == "ended"
+        assert (witness(question), other(question)) == (undone, undone)

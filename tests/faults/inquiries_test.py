@@ -120,8 +120,8 @@ def test_a_node_fails_during_an_inquiry(scenario, role, fault):
         wait_for("two holders", lambda: all(observer(question) == 2 for observer, question in observers.items()))
 
         with run.fault("endanger", asked):
+            doomed.kill()  # first, since its end waits for its node; the survivor's is asked
             run.cluster.drill("pause", asked)
-            doomed.kill()
             for observer, question in observers.items():
                 observer.begin(question)
             run.work(0.1)

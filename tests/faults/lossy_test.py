@@ -74,7 +74,6 @@ def test_msg_info_counts_the_queues_of_one_moment(make_cluster):
     assert int(watch.communicate()[0]) in (199, 200)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: torn-info")
 def test_shm_info_counts_the_pages_of_one_moment_beside_last_detaches(make_cluster):
     cluster = make_cluster(nodes=4)
     chain = f"type filter hook input priority 0; {RULES['random_loss']} drop;"

@@ -7,6 +7,7 @@ import time
 from exposure_test import COUNTER
 from loss_test import python
 from recording import is_whole, members, status_from, wait_for
+from support import program_of, runs_no_further
 
 
 def come_back(run, node):
@@ -58,8 +59,9 @@ def test_a_stop_lets_a_drain_finish_its_last_save(make_cluster, tmp_path):
     cluster.keyspan("drain", "--node", 3, "--shards-only")
 
     cluster.drill("cut", 3)  # so that the save cannot end
+    program = program_of(writer)
     writer.kill()
-    wait_for("the last save", lambda: "programs are gone" in (cluster.directory / "node3/log").read_text())
+    wait_for("the last save", lambda: runs_no_further(program))
     os.kill(agent, signal.SIGTERM)
     time.sleep(0.5)
     cluster.drill("heal")

@@ -71,9 +71,8 @@ def test_a_users_threads_leave_pids_for_another_user(tmp_path):
         assert other("os.waitpid(child, 0)[0] if (child := kernel('fork') or os._exit(0)) > 0 else 0") // 1000 == other("os.getpid()") // 1000
 
 
-@known("user-misleads-agent")
-def test_a_user_cannot_mute_the_exit_bell(site):
-    """SETVAL erases every process's adjustment, so that the agent hears of their ends late. It goes straight to the kernel, as the shim's own calls do."""
+def test_a_node_has_no_real_set_through_which_a_user_could_mislead_its_agent(site):
+    """The call goes straight to the kernel, as the shim's own do."""
     user = ["setpriv", "--reuid=61002", "--regid=61002", "--clear-groups"]
     mute = ["perl", "-MIPC::SysV=SETVAL", "-e", "print semctl(0, 0, SETVAL, 0) ? 'muted' : 'refused'"]
     namespace = f"--ipc=/proc/{program_of(site.rogue.process)}/ns/ipc"

@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 from localcluster import BIN, LocalCluster, eventually
 from puppet import host_pid
+from support import runs_no_further
 
 PROGRAM = BIN / "memory_remote_exec"
 
@@ -118,21 +119,23 @@ def test_a_remote_exec_sees_what_another_process_wrote_to_its_private_memory(pat
 
 
 def kill_in_a_remote_exec(cluster, node, program, *cut, by=signal.SIGKILL):
-    """Returns once the program is dead, with the cut still on."""
+    """Returns once the program is in its exit, with the cut still on. The result waits for its end."""
     await_remote_execs(cluster, node, 200)
     victim = host_pid(program, PROGRAM)
     hold_in_a_remote_exec(cluster, node, victim, *cut)
-    ended = os.pidfd_open(victim)
+    ended = open(os.pidfd_open(victim))
     os.kill(victim, by)
-    assert select.select([ended], [], [], 20)[0]
-    os.close(ended)
+    eventually(lambda: runs_no_further(victim) and not is_held(victim), patience=20)
+    assert not select.select([ended], [], [], 0)[0]
+    return lambda: select.select([ended], [], [], 60)[0]
 
 
 @pytest.mark.parametrize("fatal", [signal.SIGKILL, signal.SIGTERM])
 def test_a_kill_needs_no_answer_from_the_shard(patient, fatal):
     cluster, crowd = patient
-    kill_in_a_remote_exec(cluster, 0, crowd[0], "blackout", by=fatal)
+    ends = kill_in_a_remote_exec(cluster, 0, crowd[0], "blackout", by=fatal)
     cluster.drill("heal")
+    assert ends()
     await_remote_execs(cluster, 1, 200)
 
 
@@ -158,9 +161,10 @@ def test_a_process_that_died_during_a_cut_stores_nothing_later(patient):
     cluster, _ = patient
     for _ in range(10):  # the shard declines the store if it still suspects the node
         read_total = prepare(cluster, 0, "doomed-total")
-        kill_in_a_remote_exec(cluster, 4, start(cluster, 4, "doomed"), "cut", "4")
-        before = read_total()
+        ends = kill_in_a_remote_exec(cluster, 4, start(cluster, 4, "doomed"), "cut", "4")
         cluster.drill("heal")
+        assert ends()
+        before = read_total()
         assert cluster.run(4, [PROGRAM, "doomed-total"]).stdout == before
 
 

@@ -21,9 +21,6 @@ inline constexpr char kSpaceVariable[] = "KEYSPAN_SPACE";
 // stays in a register, where a later call or a signal's handler finds it, so it must be of no use elsewhere.
 constexpr uint64_t mark_of(uint64_t address) { return 0x6b65797300000000 | static_cast<uint32_t>(address); }
 
-// The size of the one real set in a node's IPC namespace. Its id is 0.
-inline constexpr int kLifeSemaphores = 256;
-
 // Names in the node's run directory.
 inline constexpr char kEntrySocket[] = "entry.sock";
 inline constexpr char kLimitsDirectory[] = "limits";  // stand-ins for files of /proc/sys/kernel

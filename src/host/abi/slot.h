@@ -68,7 +68,6 @@ enum class Op : uint32_t {
   Mirror,     // id: a pid of another node, whose /proc/PID is to be copied
   FindNode,   // id: a pid of another node; ESRCH if that node is gone
   Asleep,     // id: a thread of this node that shows state S; EAGAIN if on Linux it would be running
-  Reaped,     // a child has ended: answer once its exit step is confirmed
   Exec,       // number: 1 before execve, 0 after it has failed
   Clone,      // before and after making a process with CLONE_SYSVSEM
   Device,     // flags: a device; value, size: its mount's two ids. See abi/device_table.h; the result is the
@@ -183,11 +182,7 @@ struct Welcome {
   CallLimits limits;
   uint32_t first_pid = 0;
   uint32_t pid_count = 0;
-  uint16_t exit_semaphore = 0;  // see ExitBell
   char refusal[256] = {};
 };
-
-// The real semaphore set that the warden leaves in the node's IPC namespace.
-inline constexpr int kExitBellId = 0;
 
 }  // namespace keyspan::programs

@@ -153,6 +153,13 @@ void Agent::serve(PidRange pids) {
             server_->when_settled(
                 [this, space, done = std::move(done)] { node_.cache().release(space, done); });
           },
+      .hold_exit = [this](pid_t pid,
+                          std::function<void()> let_go) { server_->hold_exit(pid, std::move(let_go)); },
+      .ends_must_wait =
+          [this] {
+            if (ending_) let_programs_go();
+            return server_->holds_exits();
+          },
       .find_space = std::bind_front(&KeySpaces::enter, key_spaces_.get()),
   };
   warden_ = std::make_unique<warden::Warden>(loop_, run_dir_, pids, settings, lease_end_, std::move(hooks));
@@ -163,8 +170,8 @@ void Agent::serve(PidRange pids) {
   };
   server_ = std::make_unique<programs::Server>(
       loop_, *node_.caller(), settings, run_dir_, pids,
-      programs::Namespaces{warden_->pid_namespace(), warden_->ipc_namespace(), warden_->node_proc(),
-                           space_of});
+      programs::Namespaces{warden_->pid_namespace(), warden_->ipc_namespace(), warden_->node_proc(), space_of,
+                           warden_->reaper_pid()});
   devices_ = std::make_unique<devices::Translator>(loop_, *node_.caller(), run_dir_);
   server_->set_freeze_probe([this] { return warden_->frozen(); });
   server_->set_device_finder(std::bind_front(&devices::Translator::translate, devices_.get()));
@@ -180,6 +187,7 @@ void Agent::serve(PidRange pids) {
 }
 
 void Agent::stop_serving() {
+  let_programs_go();
   profiler_.reset();
   pager_.end();
   server_.reset();
@@ -206,7 +214,7 @@ void Agent::on_lease_extended(Time lease_end) {
 void Agent::on_expelled(const std::string& reason) {
   spdlog::error("expelled: {}", reason);
   kill_programs("the node was expelled: " + reason);
-  if (server_) server_->let_calls_go();
+  let_programs_go();
   incarnation_is_over_ = programs_gone_ || unserved_;
 }
 
@@ -220,7 +228,7 @@ void Agent::on_removed(const std::string& reason, bool drained) {
   if (drained) std::ofstream(run_dir_ / admin::kDrainedFile).flush();
   ending_ = ending_.value_or(drained ? Ending::Stopped : Ending::Removed);
   kill_programs("the node left the cluster: " + reason);
-  if (server_) server_->let_calls_go();
+  let_programs_go();
   removed_ = true;
   incarnation_is_over_ = programs_gone_ || unserved_;
   check_leaving_at_ = Time::min();
@@ -237,6 +245,13 @@ void Agent::on_peer_message(NodeId from, const Bytes& peer_message) {
     case Subject::Broadcast:
       return broadcast_.on_peer_message(from, body);
   }
+}
+
+void Agent::let_programs_go() {
+  if (warden_) warden_->let_exits_go();
+  if (!server_) return;
+  server_->let_exits_go();
+  server_->let_calls_go();
 }
 
 void Agent::kill_programs(const std::string& why) {

@@ -1,6 +1,6 @@
 #pragma once
 
-// A node's pid namespace lies in an outer one, which limits its tasks; see warden/task_limit.h.
+// A node's pid namespace lies in an outer one, which limits its tasks; see warden/init_process.cpp.
 
 #include <linux/sched.h>
 #include <sys/types.h>

@@ -22,7 +22,10 @@ struct Pager::Parts final : os::Task {
     LockWatch::prepare();
     loop.add(*this);
   }
-  ~Parts() override { wiring.loop.remove(*this); }
+  ~Parts() override {
+    wiring.loop.remove(*this);
+    wiring.server = nullptr;
+  }
 
   bool poll() override {
     const Time now = wiring.loop.turn_time();

@@ -161,7 +161,7 @@ void Dispatcher::start(Thread& thread, const Ioctl& ioctl, Time now) {
   Frame frame;
   std::memcpy(&frame, &thread.slot->frame, sizeof(frame));
   std::atomic_signal_fence(std::memory_order_seq_cst);  // from here on, only the copy is read
-  // Only now has it armed the exit bell, before which it may have no list at all.
+  // Only now is it sure to have a list.
   if (std::exchange(thread.is_new, false))
     thread.has_undo_list = proc::has_own_undo_list(thread.process.host_pid, thread.host_tid);
   thread.call = Thread::Call{
@@ -200,9 +200,7 @@ void Dispatcher::start(Thread& thread, const Ioctl& ioctl, Time now) {
       return finish(thread, 0);
     case Op::Unshare:
       lives_.leave_undo_list(thread.process);
-      [[fallthrough]];
-    case Op::Reaped:
-      return caller_.when_reaped(frame.id, [done = finish_later(thread)] { done(0); });
+      return caller_.when_settled([done = finish_later(thread)] { done(0); });
     default:
       return forward(thread, frame);
   }

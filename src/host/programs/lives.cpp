@@ -13,6 +13,8 @@ namespace {
 // After this an announced exec is left to the sweep.
 constexpr Duration kLongestExec = 5s;
 
+constexpr Duration kQuickExit = 1ms;
+
 absl::Status ended() { return absl::NotFoundError("the process has ended"); }
 
 }  // namespace
@@ -22,12 +24,11 @@ Lives::Lives(os::EventLoop& loop, sysv::Caller& caller, PidRange pids, const Nam
       caller_(caller),
       pids_(pids),
       pid_namespace_(proc::namespace_of(namespaces.pid)),
-      space_of_(namespaces.space_of),
-      exits_(os::must(epoll_create1(EPOLL_CLOEXEC), "create an epoll")) {}
+      space_of_(namespaces.space_of) {}
 
 absl::StatusOr<Process*> Lives::follow(pid_t host_tid, const proc::Status& status, os::Fd pidfd) {
-  if (proc::namespace_of(host_tid, "pid") != pid_namespace_)
-    return absl::FailedPreconditionError(kOutsideNamespace);
+  if (const ino_t own = proc::namespace_of(host_tid, "pid"); own != pid_namespace_)
+    return own == 0 ? ended() : absl::FailedPreconditionError(kOutsideNamespace);
   if (!pids_.contains(status.pid)) {
     return absl::FailedPreconditionError(
         fmt::format("pid {} is outside this node's range of {} from {}, so it may not be unique in the "
@@ -49,15 +50,15 @@ absl::StatusOr<Process*> Lives::follow(pid_t host_tid, const proc::Status& statu
     if (!space.ok()) return space.status();
     return &add(host_tid, status, *space, std::move(pidfd));
   }
-  if (process->memory.gone()) report_exec(*process, host_tid);
+  if (!process->memory.gone()) return process;
+  if (notice_exit(process->id)) return ended();
+  report_exec(*process, host_tid);
   return process;
 }
 
 Process& Lives::add(pid_t host_tid, const proc::Status& status, sysv::KeySpaceId space, os::Fd pidfd) {
   const ProcessId id = ++last_id_;
   os::EventLoop::Watch watch = loop_.watch(pidfd.get(), EPOLLIN, [this, id](uint32_t) { report_exit(id); });
-  epoll_event exit{.events = EPOLLIN | EPOLLONESHOT, .data = {.u64 = id}};
-  epoll_ctl(exits_.get(), EPOLL_CTL_ADD, pidfd.get(), &exit);
   const Process* sharer = nullptr;
   if (const auto parent = proc::status(status.host_parent)) sharer = find_by_pid(parent->pid);
   const bool shares = sharer != nullptr && sharer->may_share_undo && sharer->host_pid == status.host_parent &&
@@ -75,7 +76,6 @@ Process& Lives::add(pid_t host_tid, const proc::Status& status, sysv::KeySpaceId
                     .watch = std::move(watch)};
   ++undo_users_[process.undo];
   by_pid_[process.pid] = id;
-  by_semaphore_.emplace(exit_semaphore(process), id);
   return process;
 }
 
@@ -98,41 +98,82 @@ void Lives::notice_deaths() {
   if (std::exchange(noticing_, true)) return;  // an observer asks
   for (ProcessObserver* observer : observers_) observer->on_notice();
   std::vector<ProcessId> suspects;
-  for (const uint16_t semaphore : bell_.take()) {
-    for (auto it = by_semaphore_.lower_bound({semaphore, 0});
-         it != by_semaphore_.end() && it->first == semaphore; ++it) {
-      suspects.push_back(it->second);
-    }
-  }
-  // The bell rings only for an undo list's last user, and then on the semaphores of any that armed it.
-  if (!suspects.empty() && undo_users_.size() < processes_.size()) {
-    for (const auto& [id, process] : processes_) {
-      if (undo_users_[process.undo] > 1) suspects.push_back(id);
-    }
-  }
   for (const auto& [thread, since] : executing_) {
     if (find(thread.first)->memory.gone()) suspects.push_back(thread.first);
   }
-  if (suspects.size() > 1) report_exits_in_order();
   for (const ProcessId id : suspects) examine(id);
   for (ProcessObserver* observer : observers_) observer->on_noticed();
   noticing_ = false;
 }
 
-// The last pid of an object depends on that order, which the bell does not keep.
-void Lives::report_exits_in_order() {
-  std::vector<epoll_event> exits(size());
-  exits.resize(std::max(0, epoll_wait(exits_.get(), exits.data(), static_cast<int>(exits.size()), 0)));
-  for (const epoll_event& exit : exits) examine(exit.data.u64);
+void Lives::hold_exit(int32_t pid, std::function<void()> let_go) {
+  if (Process* process = find_by_pid(pid); process != nullptr && !process->is_exiting) {
+    next_look_ = loop_.turn_time() + kQuickExit;
+    begin_exit(*process);
+    return holds_.when_free(pid, [this, look = next_look_, let_go = std::move(let_go)] {
+      if (next_look_ == look) next_look_ = kNever;
+      let_go();
+    });
+  }
+  notice_deaths();
+  holds_.when_free(holds_.holds(pid) ? pid : kUnknownProcess, std::move(let_go));
+}
+
+void Lives::hold_departure(int32_t pid, proc::Departure departure, std::function<void()> let_go) {
+  if (Process* process = find_by_pid(pid); process != nullptr && !process->is_exiting) {
+    if (departure == proc::Departure::Exit) {
+      begin_exit(*process, true);
+    } else {
+      after_saves(*process, false,
+                  [this, id = process->id, hold = holds_.take(pid)] { report_departure(id); });
+    }
+  }
+  holds_.when_free(pid, std::move(let_go));
+}
+
+void Lives::report_departure(ProcessId id) {
+  for (ProcessObserver* observer : observers_) observer->on_departure(id);
+}
+
+bool Lives::notice_exit(ProcessId id) {
+  Process* process = find(id);
+  if (process == nullptr || process->is_exiting) return process != nullptr;
+  if (!proc::has_ended(process->host_pid)) return false;
+  begin_exit(*process);
+  return true;
+}
+
+void Lives::look_for_exits(Time now) {
+  if (now < next_look_) return;
+  next_look_ = kNever;
+  sweep(size());
+}
+
+void Lives::begin_exit(Process& process, bool has_memory) {
+  process.is_exiting = true;
+  const bool undoes = undo_users_[process.undo] == 1 && caller_.may_have_adjustments(process.undo);
+  after_saves(process, undoes, [this, id = process.id, has_memory, hold = holds_.take(process.pid)] {
+    if (has_memory) report_departure(id);
+    if (find(id) != nullptr) report_exit(id, [hold] {});
+  });
+}
+
+void Lives::after_saves(const Process& process, bool releases, std::function<void()> done) {
+  const ExitHold saving(nullptr, [alive = std::weak_ptr(alive_), done = std::move(done)](void*) {
+    if (!alive.expired()) done();
+  });
+  for (ProcessObserver* observer : observers_)
+    observer->on_leaving(process.id, process.space, releases, saving);
 }
 
 void Lives::sweep(size_t count) {
   absl::erase_if(executing_,
                  [&](const auto& entry) { return loop_.clock().now() - entry.second > kLongestExec; });
   for (count = std::min(count, size()); count > 0 && size() > 0; --count) {
-    const auto next = by_semaphore_.upper_bound(swept_);
-    swept_ = next == by_semaphore_.end() ? *by_semaphore_.begin() : *next;
-    if (find(swept_.second)->memory.gone()) examine(swept_.second);
+    const auto next = by_pid_.upper_bound(swept_);
+    const auto [pid, id] = next == by_pid_.end() ? *by_pid_.begin() : *next;
+    swept_ = pid;
+    if (!find(id)->is_exiting && find(id)->memory.gone()) examine(id);
   }
 }
 
@@ -140,8 +181,8 @@ void Lives::examine(ProcessId id) {
   Process* process = find(id);
   if (process == nullptr) return;
   const bool memory_gone = process->memory.gone();  // first: an exit may begin at any moment
-  if (os::has_ended(process->pidfd.get()) || proc::has_ended(process->host_pid)) return report_exit(id);
-  if (memory_gone) report_exec(*process, process->host_pid);
+  if (os::has_ended(process->pidfd.get())) return report_exit(id);
+  if (!notice_exit(id) && memory_gone) report_exec(*process, process->host_pid);
 }
 
 void Lives::report_exec(Process& process, pid_t host_tid) {
@@ -151,21 +192,21 @@ void Lives::report_exec(Process& process, pid_t host_tid) {
   for (ProcessObserver* observer : std::vector(observers_)) observer->on_exec(process.id);
 }
 
-void Lives::report_exit(ProcessId id) {
+// Without `undone`, the process has not been held, and its end may have been seen.
+void Lives::report_exit(ProcessId id, std::function<void()> undone) {
   // Out of the tables first, in case an observer asks for deaths. The pidfd lasts until the end.
   const auto node = processes_.extract(id);
   const Process& process = node.mapped();
   by_pid_.erase(process.pid);
-  by_semaphore_.erase({exit_semaphore(process), id});
   forget_execs(id);
   for (ProcessObserver* observer : std::vector(observers_)) observer->on_exit(id);
-  release(process.undo, process.pid);
+  release(process.undo, process.pid, std::move(undone));
 }
 
-void Lives::release(sysv::UndoList list, int32_t pid) {
+void Lives::release(sysv::UndoList list, int32_t pid, std::function<void()> undone) {
   if (--undo_users_[list] > 0) return;
   undo_users_.erase(list);
-  caller_.end_undo_list(list, pid);
+  caller_.end_undo_list(list, pid, std::move(undone));
 }
 
 void Lives::set_image(Process& process, uint64_t image) {

@@ -1,12 +1,10 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
 #include "os/descriptors.h"
-#include "programs/exit_bell.h"
 #include "programs/proc.h"
 #include "programs/server.h"
 
@@ -28,6 +26,7 @@ struct Process {
   sysv::UndoList undo = 0;
   bool may_share_undo = false;  // with a child
   uint64_t image = 0;           // Hello::image, once one has come
+  bool is_exiting = false;      // and its pages are being saved
   proc::AddressSpace memory;
   os::Fd pidfd;
   os::DescriptorCharge charge;  // for those two
@@ -35,6 +34,9 @@ struct Process {
 };
 
 // Follows the node's processes through exec and exit, and knows which of them share an undo list.
+//
+// An exit has two steps: the process's pages are saved, and then it is
+// reported, which starts its undo and detaches. It is let go when those are committed.
 class Lives {
  public:
   Lives(os::EventLoop& loop, sysv::Caller& caller, PidRange pids, const Namespaces& namespaces);
@@ -46,12 +48,24 @@ class Lives {
   Process* find(ProcessId id);
   Process* find_by_pid(int32_t pid);
   size_t size() const { return processes_.size(); }
-  uint16_t exit_semaphore(const Process& process) const { return bell_.semaphore_for(process.pid); }
 
   void add_observer(ProcessObserver& observer) { observers_.push_back(&observer); }
   void remove_observer(ProcessObserver& observer) { std::erase(observers_, &observer); }
 
-  // Reports every exit, and every announced exec, that anyone could have seen.
+  // These three are the Server's.
+  void hold_exit(int32_t pid, std::function<void()> let_go);
+  ExitHold delay_exit(int32_t pid) { return holds_.take(pid); }
+  bool notice_exit(ProcessId id);
+
+  // The same as hold_exit(), for an exit or exec that is held before it has given up its memory.
+  void hold_departure(int32_t pid, proc::Departure departure, std::function<void()> let_go);
+  bool holds_any() const { return !holds_.empty(); }
+
+  // Exits come to hold_exit() one at a time. When one has waited a moment, this starts those behind it.
+  void look_for_exits(Time now);
+  Time next_look() const { return next_look_; }
+
+  // Reports every announced exec that anyone could have seen.
   void notice_deaths();
 
   // Looks at the next few processes for an exec that was not announced.
@@ -70,29 +84,31 @@ class Lives {
 
  private:
   Process& add(pid_t host_tid, const proc::Status& status, sysv::KeySpaceId space, os::Fd pidfd);
-  void report_exits_in_order();
   void examine(ProcessId id);
+  void report_departure(ProcessId id);
   void report_exec(Process& process, pid_t host_tid);
-  void report_exit(ProcessId id);
+  void begin_exit(Process& process, bool has_memory = false);
+  void after_saves(const Process& process, bool releases, std::function<void()> done);
+  void report_exit(ProcessId id, std::function<void()> undone = nullptr);
   void forget_execs(ProcessId id);
-  void release(sysv::UndoList list, int32_t pid);
+  void release(sysv::UndoList list, int32_t pid, std::function<void()> undone = nullptr);
 
   os::EventLoop& loop_;
   sysv::Caller& caller_;
   const PidRange pids_;
   const ino_t pid_namespace_;
   const SpaceFinder space_of_;
-  ExitBell bell_;
-  os::Fd exits_;  // an epoll of the pidfds, which lists them in the order in which they ended
+  ExitHolds holds_;
 
   absl::node_hash_map<ProcessId, Process> processes_;
-  absl::flat_hash_map<int32_t, ProcessId> by_pid_;
-  absl::btree_set<std::pair<uint16_t, ProcessId>> by_semaphore_;
+  absl::btree_map<int32_t, ProcessId> by_pid_;
   absl::btree_map<std::pair<ProcessId, pid_t>, Time> executing_;  // which threads, and since when
   absl::flat_hash_map<sysv::UndoList, uint32_t> undo_users_;
   std::vector<ProcessObserver*> observers_;
   uint64_t last_id_ = 0;  // of processes and of undo lists
-  std::pair<uint16_t, ProcessId> swept_;
+  int32_t swept_ = 0;
+  Time next_look_ = kNever;
+  std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // a save can outlast this
   bool noticing_ = false;
 };
 

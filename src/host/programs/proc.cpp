@@ -185,6 +185,26 @@ bool has_ended(pid_t pid) {
   return std::ranges::all_of(os::threads_of(pid), listed) && is_exiting(pid, pid);
 }
 
+Departure departure_of(pid_t pid, pid_t tid) {
+  if (!is_exiting(pid, tid)) {
+    const std::string call = os::read_proc(pid, fmt::format("task/{}/syscall", tid));
+    if (call.starts_with("running")) return Departure::Unclear;
+    const int number = atoi(call.c_str());
+    return number == SYS_execve || number == SYS_execveat ? Departure::Exec : Departure::None;
+  }
+  const auto lives_on = [&](pid_t other) {
+    return other != tid && !is_dying(read_stat(open_stat(pid, other)));
+  };
+  if (lives_on(pid)) return Departure::None;
+  const std::vector<pid_t> threads = os::threads_of(pid);
+  if (std::ranges::any_of(threads, lives_on)) return Departure::None;
+  const auto has_memory = [&](pid_t other) {
+    return other != tid && atol(os::read_proc(pid, fmt::format("task/{}/statm", other)).c_str()) != 0;
+  };
+  const bool is_last = threads.size() == 1 || (std::ranges::none_of(threads, has_memory) && has_ended(pid));
+  return is_last ? Departure::Exit : Departure::Unclear;
+}
+
 bool sleeps_by_itself(int node_proc, int32_t tid) {
   const auto open_own = [&](const char* name) {
     return os::Fd(

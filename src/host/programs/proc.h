@@ -60,6 +60,11 @@ bool has_own_undo_list(pid_t pid, pid_t tid);  // apart from that of its process
 // Whether every thread has begun to exit.
 bool has_ended(pid_t pid);
 
+// Why a thread that is held in the kernel is reading its memory. With Exit or Exec, it is the last of its
+// process's threads to use that memory. With Unclear, ask again.
+enum class Departure : uint8_t { None, Unclear, Exit, Exec };
+Departure departure_of(pid_t pid, pid_t tid);
+
 // Whether a thread of the node is in state S, and neither in the seccomp filter nor waiting for a page.
 bool sleeps_by_itself(int node_proc, int32_t tid);
 

@@ -4,9 +4,9 @@
 
 #include "os/descriptors.h"
 #include "os/proc.h"
-#include "os/thread_ids.h"
 #include "programs/dispatcher.h"
 #include "programs/door.h"
+#include "programs/exit_words.h"
 #include "programs/signal_relay.h"
 
 namespace keyspan::programs {
@@ -47,11 +47,12 @@ class Server::Parts final : public os::Task {
         caller(caller),
         pids(pids),
         node_proc(namespaces.proc),
+        first_process(namespaces.first_process),
         lives(loop, caller, pids, namespaces),
         dispatcher(loop, caller, lives, settings.limits, namespaces.proc,
                    [this] { return door_.catch_up(); }),
+        exit_words(loop, lives),
         signal_relay(loop, namespaces.pid),
-        thread_ids(os::Fd(os::must(fcntl(namespaces.pid, F_DUPFD_CLOEXEC, 0), "keep the pid namespace"))),
         ipc_namespace_(proc::namespace_of(gettid(), "ipc")),
         door_(loop, run_dir / kSocketName, [this](int socket, const Hello& hello) { greet(socket, hello); }) {
     CredentialStamp::load();
@@ -63,6 +64,8 @@ class Server::Parts final : public os::Task {
   bool poll() override {
     const bool worked = dispatcher.poll();
     if (lives.any_executing()) lives.notice_deaths();
+    exit_words.poll(loop.turn_time());
+    lives.look_for_exits(loop.turn_time());
     if (const Time now = loop.turn_time(); now >= next_sweep_) {
       next_sweep_ = now + kSweepInterval;
       caller.age();
@@ -75,17 +78,18 @@ class Server::Parts final : public os::Task {
   }
   Time prepare_to_sleep() override {
     const Time next_look = lives.any_executing() ? loop.clock().now() + kExecInterval : next_sweep_;
-    return std::min(dispatcher.prepare_to_sleep(), next_look);
+    return std::min({dispatcher.prepare_to_sleep(), next_look, lives.next_look(), exit_words.next_look()});
   }
 
   os::EventLoop& loop;
   sysv::Caller& caller;
   const PidRange pids;
   const int node_proc;
+  const pid_t first_process;
   Lives lives;
   Dispatcher dispatcher;
+  ExitWords exit_words;
   SignalRelay signal_relay;
-  os::ThreadIds thread_ids;
 
  private:
   void greet(int socket, const Hello& hello);
@@ -105,10 +109,11 @@ void Server::Parts::greet(int socket, const Hello& hello) {
   CredentialStamp stamp(host_tid);  // first, so that a change meanwhile voids the slot
   std::optional<proc::Status> status = proc::status(host_tid);
   if (status && status->tid != hello.tid) {  // not the process's first thread
-    host_tid = thread_ids.find(hello.tid);
+    host_tid = find_host_thread(first_process, hello.tid);
     stamp = CredentialStamp(host_tid);
     status = proc::status(host_tid);
   }
+  if (!status && proc::has_ended(peer->ids.pid)) return;
   if (!status || status->host_pid != peer->ids.pid) return Door::refuse(socket, EPERM, kOutsideNamespace);
   if (!peer->matches(*status)) return Door::refuse(socket, EPERM, kOtherCredentials);
   Rights rights = rights_of(host_tid, *status, *peer, hello.image);
@@ -134,12 +139,8 @@ void Server::Parts::greet(int socket, const Hello& hello) {
                     kMaxSlotsPerProcess, kMaxSlotsPerUser, kMaxSlots));
   }
   const os::Fd slot = thread->slot.take_descriptor();
-  Door::welcome(socket,
-                {.limits = dispatcher.limits(),
-                 .first_pid = pids.first,
-                 .pid_count = pids.count,
-                 .exit_semaphore = lives.exit_semaphore(process)},
-                std::array{slot.get()});
+  Door::welcome(socket, {.limits = dispatcher.limits(), .first_pid = pids.first, .pid_count = pids.count},
+                std::array{slot.get(), exit_words.descriptor()});
 }
 
 Server::Server(os::EventLoop& loop, sysv::Caller& caller, const Settings& settings,
@@ -188,8 +189,7 @@ bool Server::is_enrolled(ProcessId process) const {
 
 pid_t Server::host_thread(pid_t tid) {
   if (const Process* process = parts_->lives.find_by_pid(tid)) return process->host_pid;
-  if (const pid_t known = parts_->thread_ids.recall(tid)) return known;
-  return has_thread(tid) ? parts_->thread_ids.find(tid) : 0;
+  return find_host_thread(parts_->first_process, tid);
 }
 
 bool Server::has_thread(pid_t tid) const {
@@ -200,6 +200,16 @@ std::vector<pid_t> Server::node_pids() const { return os::ids_in(parts_->node_pr
 
 void Server::add_observer(ProcessObserver& observer) { parts_->lives.add_observer(observer); }
 void Server::remove_observer(ProcessObserver& observer) { parts_->lives.remove_observer(observer); }
+
+void Server::hold_exit(int32_t pid, std::function<void()> let_go) {
+  if (parts_->exit_words.holds(pid)) return let_go();  // by another thread
+  parts_->lives.hold_exit(pid, std::move(let_go));
+}
+
+bool Server::holds_exits() const { return parts_->lives.holds_any() && !parts_->exit_words.has_let_go(); }
+void Server::let_exits_go() { parts_->exit_words.let_go(); }
+ExitHold Server::delay_exit(int32_t pid) { return parts_->lives.delay_exit(pid); }
+bool Server::notice_exit(ProcessId process) { return parts_->lives.notice_exit(process); }
 void Server::notice_deaths() { parts_->lives.notice_deaths(); }
 
 bool Server::settled() {

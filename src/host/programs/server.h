@@ -12,6 +12,7 @@
 #include "model/cluster_map.h"
 #include "os/event_loop.h"
 #include "programs/call_stats.h"
+#include "programs/exit_holds.h"
 #include "programs/waits.h"
 #include "sysv/client/caller.h"
 
@@ -26,6 +27,7 @@ struct Namespaces {
   int ipc = -1;
   int proc = -1;  // the root of the pid namespace's /proc
   SpaceFinder space_of = [](pid_t) { return sysv::kDefaultSpace; };
+  pid_t first_process = 1;  // of the pid namespace, as the agent numbers it
 };
 
 // Names one process for its whole life, across exec. Never reused by a server, and never 0.
@@ -47,6 +49,13 @@ class ProcessObserver {
 
   // The process's memory is gone, and it runs another program.
   virtual void on_exec(ProcessId process) = 0;
+
+  // The process has begun to exit, or to exec for good. The next two wait for `saving`. If it `releases`, its
+  // end tells others that its node's work in the key space is done, even if it has no segment.
+  virtual void on_leaving(ProcessId, sysv::KeySpaceId, bool /*releases*/, const ExitHold& /*saving*/) {}
+
+  // Its last thread is held, and will not use its memory again.
+  virtual void on_departure(ProcessId) {}
   virtual void on_exit(ProcessId process) = 0;
 
   // Starts each Server::notice_deaths, for an observer that knows of processes that the server does not.
@@ -108,10 +117,11 @@ class Server {
   // The same for a thread that is known by its id in the agent's pid namespace, with its present credentials.
   absl::StatusOr<Identity> identify_thread(pid_t host_tid);
 
-  // Whether the process has asked for a slot since its last exec. Only then does notice_deaths() see its end.
+  // Whether the process has asked for a slot since its last exec. Only then does notice_deaths() see the
+  // next.
   bool is_enrolled(ProcessId process) const;
 
-  // The agent's id for a thread of the node, or 0. No system call for the first thread of a followed process.
+  // The agent's id for a thread of the node, or 0. It never waits.
   pid_t host_thread(pid_t tid);
   bool has_thread(pid_t tid) const;
 
@@ -121,7 +131,22 @@ class Server {
   void add_observer(ProcessObserver& observer);
   void remove_observer(ProcessObserver& observer);
 
-  // Starts the exit step of every process whose end anyone could have seen. One system call if there is none.
+  // For a process that is held in its exit. Calls `let_go` once its pages are saved, and then its undo and
+  // detaches are committed, unless the server is destroyed first.
+  void hold_exit(int32_t pid, std::function<void()> let_go);
+
+  bool holds_exits() const;
+
+  // Holds no exit or exec from now on. The programs must have been killed.
+  void let_exits_go();
+
+  // For something that must be committed before the process is seen to end.
+  ExitHold delay_exit(int32_t pid);
+
+  // Whether the process has begun to exit. If so its on_exit comes, perhaps at once.
+  bool notice_exit(ProcessId process);
+
+  // Reports every exec and unmapping that anyone could have seen. Nobody can see an exit before its report.
   void notice_deaths();
 
   // notice_deaths(), then whether every exit step is confirmed or overdue; see sysv::EndBarrier.

@@ -58,7 +58,6 @@ class ServerTest : public testing::Test, os::Task {
  protected:
   void SetUp() override {
     os::must(unshare(CLONE_NEWIPC), "make an IPC namespace (run as root)");
-    ASSERT_EQ(semget(IPC_PRIVATE, 4, 0666), kExitBellId);
     std::string name = testing::TempDir() + "programs-XXXXXX";
     folder_ = mkdtemp(name.data());
     std::filesystem::permissions(folder_, std::filesystem::perms::all);
@@ -188,16 +187,7 @@ TEST_F(ServerTest, SurvivesJunkInASlot) {
   EXPECT_GE(call(client, {.op = Op::Msgget, .flags = 0600}), 0);
 }
 
-TEST_F(ServerTest, AFalseRingOfTheExitBellEndsNobody) {
-  testing::StrictMock<MockObserver> observer;
-  server_->add_observer(observer);
-  ASSERT_TRUE(server_->identify_thread(gettid()).ok());
-  for (int semaphore = 0; semaphore < 4; ++semaphore) semctl(kExitBellId, semaphore, SETVAL, 1);
-  server_->notice_deaths();
-  EXPECT_EQ(server_->process_count(), 1);
-}
-
-TEST_F(ServerTest, SeesAnExitThatRingsNoBell) {
+TEST_F(ServerTest, SeesAnExitThatWasNotHeld) {
   testing::StrictMock<MockObserver> observer;
   server_->add_observer(observer);
   const pid_t child = start_idler();

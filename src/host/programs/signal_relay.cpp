@@ -6,7 +6,8 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
-#include "base/check.h"
+#include <thread>
+
 #include "os/pidfd.h"
 #include "os/spare_pids.h"
 
@@ -34,10 +35,28 @@ long clone_and_call(clone_args& child, long real_uid, long effective_uid, long c
   return result;
 }
 
+// Returns clone(), called on a thread that has no descriptors and whose children are born in the namespace.
+// An exit there waits for the agent, so a process that shared its descriptors would wait for good if it died.
+long from_namespace(int pid_namespace, const std::function<long()>& clone) {
+  long pid = -ENOMEM;
+  const auto work = [&] {
+    const uint64_t all = ~uint64_t{0};  // a handler would run on this thread's stack
+    syscall(SYS_rt_sigprocmask, SIG_SETMASK, &all, nullptr, sizeof(all));
+    if (setns(pid_namespace, CLONE_NEWPID) == 0 && close_range(0, ~0U, CLOSE_RANGE_UNSHARE) == 0)
+      pid = clone();
+  };
+  try {
+    std::thread(work).join();
+  } catch (const std::system_error&) {
+    return -EAGAIN;
+  }
+  return pid;
+}
+
 // Returns the errno of the process's call, or nothing if it was killed.
-std::optional<int> reap(const os::Fd& pidfd) {
+std::optional<int> reap(pid_t relay) {
   siginfo_t end{};
-  waitid(P_PIDFD, pidfd.get(), &end, WEXITED | __WALL);
+  waitid(P_PID, relay, &end, WEXITED | __WALL);
   prctl(PR_SET_DUMPABLE, 1);  // its change of uid turned off the agent's core dumps too
   return end.si_code == CLD_EXITED ? std::optional(end.si_status) : std::nullopt;
 }
@@ -45,19 +64,18 @@ std::optional<int> reap(const os::Fd& pidfd) {
 }  // namespace
 
 SignalRelay::SignalRelay(os::EventLoop& loop, int pid_namespace)
-    : loop_(loop),
-      pid_namespace_(pid_namespace),
-      own_pid_namespace_(
-          os::must(open("/proc/self/ns/pid", O_RDONLY | O_CLOEXEC), "open the pid namespace")) {}
+    : loop_(loop), pid_namespace_(pid_namespace) {}
 
 SignalRelay::~SignalRelay() {
   for (const auto& [pid, sender] : senders_) {
     os::send_signal(sender.pidfd.get(), SIGKILL);
-    reap(sender.pidfd);
+    reap(sender.relay);
   }
+  for (const pid_t relay : unwatched_) reap(relay);
 }
 
 void SignalRelay::deliver(const Signal& signal, std::function<void(int)> done) {
+  std::erase_if(unwatched_, [](pid_t relay) { return waitpid(relay, nullptr, WNOHANG | __WALL) != 0; });
   if (deliveries_ >= kMaxDeliveries) return done(EAGAIN);
   ++deliveries_;
   const auto [entry, idle] = senders_.try_emplace(signal.sender);
@@ -76,13 +94,14 @@ void SignalRelay::run_next(int32_t pid) {
       sender.watch = loop_.watch(sender.pidfd.get(), EPOLLIN, [this, pid, &sender](uint32_t) {
         sender.watch = {};
         // If the node is losing its programs, the next try says so.
-        if (const std::optional<int> error = reap(sender.pidfd)) finish_first(sender, *error);
+        if (const std::optional<int> error = reap(sender.relay)) finish_first(sender, *error);
         run_next(pid);
       });
       return;
     } catch (const std::exception&) {  // the kernel has no room for another watch
-      os::send_signal(sender.pidfd.get(), SIGKILL);
-      finish_first(sender, reap(sender.pidfd).value_or(EAGAIN));
+      kill(sender.relay, SIGKILL);
+      unwatched_.push_back(sender.relay);  // its exit waits for this thread
+      finish_first(sender, EAGAIN);
     }
   }
   senders_.erase(pid);
@@ -101,24 +120,22 @@ int SignalRelay::spawn(Sender& sender) {
   sender.info.si_pid = signal.sender;
   sender.info.si_uid = signal.real_uid;
   sender.info.si_value.sival_ptr = reinterpret_cast<void*>(signal.value);
-  int pidfd = -1;
-  const clone_args relay{.flags = CLONE_VM | CLONE_FILES | CLONE_FS | CLONE_PIDFD,
-                         .pidfd = reinterpret_cast<uintptr_t>(&pidfd)};
 
-  if (setns(pid_namespace_, CLONE_NEWPID) < 0) return ESRCH;
-  uint64_t blocked = ~uint64_t{0};  // a handler would run on the agent's stack
-  syscall(SYS_rt_sigprocmask, SIG_SETMASK, &blocked, &blocked, sizeof(blocked));
-  const long pid = os::clone_with_pid(relay, signal.sender, [&](clone_args& child) {
-    return clone_and_call(child, signal.real_uid, signal.cap_kill ? 0 : signal.effective_uid,
-                          signal.queued ? SYS_rt_sigqueueinfo : SYS_kill, signal.target, signal.number,
-                          &sender.info);
+  os::Fd room(dup(pid_namespace_));  // for the pidfd
+  if (!room) return EAGAIN;
+  const long pid = from_namespace(pid_namespace_, [&] {
+    return os::clone_with_pid(
+        {.flags = CLONE_VM | CLONE_FILES | CLONE_FS}, signal.sender, [&](clone_args& child) {
+          return clone_and_call(child, signal.real_uid, signal.cap_kill ? 0 : signal.effective_uid,
+                                signal.queued ? SYS_rt_sigqueueinfo : SYS_kill, signal.target, signal.number,
+                                &sender.info);
+        });
   });
-  syscall(SYS_rt_sigprocmask, SIG_SETMASK, &blocked, nullptr, sizeof(blocked));
-  KS_CHECK(setns(own_pid_namespace_.get(), CLONE_NEWPID) == 0);
-
   if (pid == -EEXIST) return EPERM;  // this node has outgrown its range, and given out the sender's pid
   if (pid < 0) return pid == -ENOMEM ? ESRCH : EAGAIN;  // ENOMEM: the namespace has ended
-  sender.pidfd = os::Fd(pidfd);
+  room = {};
+  sender.relay = static_cast<pid_t>(pid);
+  sender.pidfd = os::Fd(os::open_pidfd(sender.relay));
   return 0;
 }
 

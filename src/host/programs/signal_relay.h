@@ -17,6 +17,8 @@ class SignalRelay {
   static constexpr size_t kMaxDeliveries = 4096;
 
   SignalRelay(os::EventLoop& loop, int pid_namespace);
+
+  // Waits for the relays, so the node must no longer hold exits.
   ~SignalRelay();
 
   void deliver(const Signal& signal, std::function<void(int error)> done);
@@ -31,6 +33,7 @@ class SignalRelay {
   struct Sender {
     std::deque<Delivery> deliveries;  // the first is under way
     siginfo_t info{};
+    pid_t relay = 0;
     os::Fd pidfd;
     os::EventLoop::Watch watch;
   };
@@ -41,7 +44,7 @@ class SignalRelay {
 
   os::EventLoop& loop_;
   const int pid_namespace_;
-  const os::Fd own_pid_namespace_;
+  std::vector<pid_t> unwatched_;  // killed, and yet to be reaped
   absl::node_hash_map<int32_t, Sender> senders_;
   size_t deliveries_ = 0;
 };

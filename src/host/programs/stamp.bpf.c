@@ -1,4 +1,5 @@
-// Runs in the kernel, when the agent asks, and only reads. It digests a thread's credentials. See stamp.h.
+// Runs in the kernel, when the agent asks, and only reads. It finds threads, and digests their credentials.
+// See stamp.h.
 
 #include <linux/bpf.h>
 // Those below need the one above.
@@ -46,6 +47,7 @@ struct pid_namespace {
   struct idr idr;
 };
 struct upid {
+  int nr;
   struct pid_namespace* ns;
 };
 struct hlist_node {
@@ -73,12 +75,19 @@ enum { kExiting = 4, kTagBits = 3, kInnerNode = 2, kMostLevels = 8 };
 
 struct StampCall call SEC(".data.call");
 
-// Walks the namespace's tree of pids, as the kernel does. Linux 6.8 has no helper that can.
-static const struct task_struct* find_thread(__u64 id) {
+static const struct upid* number_at(const struct pid* pid, __u64 level) {
+  return (const void*)&pid->numbers + level * bpf_core_type_size(struct upid);
+}
+
+static const struct pid* own_pid(void) {
   const struct task_struct* self = (const struct task_struct*)bpf_get_current_task();
-  const struct pid* own = BPF_CORE_READ(self, thread_pid);
-  const struct upid* number =
-      (const void*)&own->numbers + (__u64)BPF_CORE_READ(own, level) * bpf_core_type_size(struct upid);
+  return BPF_CORE_READ(self, thread_pid);
+}
+
+// Walks the tree of pids of the neighbour's namespace, as the kernel does. Linux 6.8 has no helper that can.
+static const struct pid* find_pid(const struct pid* neighbour, __u64 id) {
+  const __u64 depth = BPF_CORE_READ(neighbour, level);
+  const struct upid* number = number_at(neighbour, depth);
   __u64 entry = (__u64)BPF_CORE_READ(number, ns, idr.idr_rt.xa_head);
   for (int level = 0; level < kMostLevels && (entry & kTagBits) == kInnerNode; ++level) {
     const struct xa_node* node = (const struct xa_node*)(entry - kInnerNode);
@@ -86,7 +95,13 @@ static const struct task_struct* find_thread(__u64 id) {
     const __u64 place = id >> BPF_CORE_READ(node, shift) & (places - 1);
     bpf_probe_read_kernel(&entry, sizeof(entry), (const void*)&node->slots + place * sizeof(entry));
   }
-  const void* link = BPF_CORE_READ((const struct pid*)entry, tasks[0].first);
+  number = number_at((const struct pid*)entry, depth);  // an id beyond the tree finds another's entry
+  return entry != 0 && BPF_CORE_READ(number, nr) == id ? (const struct pid*)entry : NULL;
+}
+
+static const struct task_struct* find_thread(__u64 id) {
+  const struct pid* pid = find_pid(own_pid(), id);
+  const void* link = BPF_CORE_READ(pid, tasks[0].first);
   return link == NULL ? NULL : link - bpf_core_field_offset(struct task_struct, pid_links);
 }
 
@@ -119,5 +134,13 @@ SEC("raw_tp/none") int read_stamp(void* unused) {
   const __u32* groups = (const __u32*)&info->gid;
   bpf_loop(BPF_CORE_READ(info, ngroups), mix_group, &groups, 0);
   call.stamp |= 1;
+  return 0;
+}
+
+SEC("raw_tp/none") int translate(void* unused) {
+  const struct pid* own = own_pid();
+  const struct pid* found = find_pid(find_pid(own, call.thread), call.inner);
+  const struct upid* number = number_at(found, BPF_CORE_READ(own, level));
+  call.outer = found != NULL && BPF_CORE_READ(found, tasks[0].first) != NULL ? BPF_CORE_READ(number, nr) : 0;
   return 0;
 }

@@ -12,16 +12,32 @@ KS_EMBED_BPF(stamp);
 namespace keyspan::programs {
 namespace {
 
+struct Probe {
+  bpf::Object object{stamp};
+  int read_stamp = object.program("read_stamp");
+  int translate = object.program("translate");
+  StampCall* call = object.map_call<StampCall>();
+};
+
+const Probe& probe() {
+  static const Probe only;
+  return only;
+}
+
 StampCall examine(pid_t host_tid) {
-  static const bpf::Object object(stamp);
-  static const int program = object.program("read_stamp");
-  static auto* const call = object.map_call<StampCall>();
-  call->thread = host_tid;
-  bpf::Object::run(program);
-  return *call;
+  probe().call->thread = host_tid;
+  bpf::Object::run(probe().read_stamp);
+  return *probe().call;
 }
 
 }  // namespace
+
+pid_t find_host_thread(pid_t neighbour, pid_t tid) {
+  probe().call->thread = neighbour;
+  probe().call->inner = tid;
+  bpf::Object::run(probe().translate);
+  return static_cast<pid_t>(probe().call->outer);
+}
 
 void CredentialStamp::load() {
   if (!CredentialStamp(gettid()).holds())

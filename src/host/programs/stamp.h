@@ -6,6 +6,9 @@
 
 namespace keyspan::programs {
 
+// The agent's id for the thread that is `tid` in the pid namespace of the process `neighbour`, or 0.
+pid_t find_host_thread(pid_t neighbour, pid_t tid);
+
 // A digest of a thread's identity and of all that its Rights depend on, as the kernel had them at one moment.
 // It is cheap enough to check at every call, which /proc is not. For one thread of the agent.
 class CredentialStamp {

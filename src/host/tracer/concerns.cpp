@@ -219,12 +219,14 @@ bool has_news(pid_t thread, const programs::SystemCall& call, long result) {
     case SYS_execve:
     case SYS_execveat:
       return true;
+    case SYS_wait4:
     case SYS_waitid:
+      return false;
     case SYS_flock:
     case SYS_fcntl:
       return result == 0;
     case SYS_read:
-      return result >= 0 && (result > 0) == is_state_file(thread, call.arguments[0]);
+      return result > 0 && is_state_file(thread, call.arguments[0]);
     default:
       return result > 0;
   }

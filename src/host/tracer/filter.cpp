@@ -77,9 +77,11 @@ std::vector<sock_filter> filter() {
       code.prepend({load(kAddress + kUpperHalf), branch(BPF_JEQ, kFixedExecutables, 3, 0),
                     branch(BPF_JGE, kFirstMovableExecutable, 0, 1),
                     branch(BPF_JGT, kLastMovableExecutable, 0, 1), kAllow});
+  // Process accounting is how the node holds exits.
+  code.prepend({branch(BPF_JEQ, SYS_acct, 0, 1), give(SECCOMP_RET_ERRNO | EPERM), kAllow});
   // A ring's operations pass both the shim and this filter, and its buffers can be held for I/O for good.
   code.prepend({branch(BPF_JEQ, SYS_io_uring_setup, 0, 1), kNoSuchCall,
-                branch(BPF_JEQ, shim::kLeaveCall, 0, 1), give(SECCOMP_RET_TRACE), kAllow});
+                branch(BPF_JEQ, shim::kLeaveCall, 0, 1), give(SECCOMP_RET_TRACE)});
 
   const std::pair<std::span<const Route>, Builder::Label> tables[] = {
       {routes_from_executables(), if_in_executable}, {routes_from_anywhere(), unless_marked}};

@@ -1,7 +1,7 @@
 #pragma once
 
-// The memory that the agent, the warden and init share. They also share one descriptor table, so a
-// descriptor means the same in all three. The agent owns every one that is named here.
+// The memory that the agent shares with the processes of processes.h. They start with one descriptor table,
+// so a descriptor means the same in all. The agent owns every one that is named here.
 
 #include <sys/types.h>
 
@@ -22,11 +22,9 @@ struct GroupSlot {
 };
 
 struct Control {
-  // In the node's pid namespace. See start_anchor().
-  pid_t anchor_pid() const { return pids.first + pids.count - 1; }
-
   // Set by the agent before the warden starts.
   PidRange pids;
+  Duration lease{};
   Duration freeze_ahead{};  // how long before the lease's end the programs are frozen
   int agent = -1;           // a pidfd
   int warden = -1;          // a pidfd
@@ -35,18 +33,19 @@ struct Control {
   int wake_warden = -1;     // an eventfd
   int wake_agent = -1;      // an eventfd
   int pid_cursor = -1;      // /proc/sys/kernel/ns_last_pid
+  int gate_folder = -1;     // see exit_gate.h
   std::array<char, 32> group_name{};
 
-  // Set by the warden and init as they start, or give up.
-  std::atomic<pid_t> init_pid = 0;
+  // Set by the others as they start, or give up.
   int init = -1;                      // a pidfd
-  pid_t outer_pid_max = 0;            // see task_limit.h
+  int reaper = -1;                    // a pidfd
   int node_proc = -1;                 // the root of the pid namespace's own /proc
-  const char* failed_step = nullptr;  // a literal: the three have one address layout
+  const char* failed_step = nullptr;  // a literal: all have one address layout
   int failed_errno = 0;
   std::atomic<bool> ready = false;
 
   std::atomic<bool> ending = false;  // init is to kill the programs, or is doing so
+  std::atomic<bool> killed = false;  // it has done so
   std::atomic<Time> lease_end;
   std::atomic<Time> fence_at = kNever;  // when the kernel will kill the warden
   std::atomic<uint32_t> runs = 0;       // how many `keyspan run` commands are inside

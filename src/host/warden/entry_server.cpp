@@ -92,7 +92,7 @@ void EntryServer::accept_runner() {
   }
   runner->socket = std::move(socket);
   runners_[key] = runner;
-  if (control_.runs++ == 0) os::send_signal(control_.init, kWakeInit);
+  if (control_.runs++ == 0) os::send_signal(control_.reaper, kWakeInit);
 }
 
 void EntryServer::on_knock(const std::shared_ptr<Runner>& runner, const std::string& name) {
@@ -130,7 +130,7 @@ void EntryServer::welcome(Runner& runner) {
   runner.welcomed = true;
   runner.strays_before = control_.strays_killed;
   const os::Fd lifeline = std::move(runner.lifeline);
-  std::vector descriptors{control_.init, *runner.group, lifeline.get()};
+  std::vector descriptors{control_.reaper, *runner.group, lifeline.get()};
   if (runner.tag) descriptors.push_back(runner.tag->time_namespace.get());
   const std::string text = fmt::format("{} {}", runner.tag ? runner.tag->space.name : "", shim_);
   if (!send_packet(runner.socket.get(), EntryPacket::Welcome, text, descriptors)) {

@@ -1,167 +1,80 @@
-// Pid 1 of the node's namespace. It reaps orphans, keeps new pids inside the node's range, and kills the
-// programs.
+// Pid 1 of the outer namespace. It limits and kills the programs, and keeps their ends unseen if the agent
+// has died.
 
 #include <linux/sched.h>
-#include <sched.h>
-#include <sys/eventfd.h>
 #include <sys/mman.h>
-#include <sys/mount.h>
 #include <sys/prctl.h>
+#include <sys/utsname.h>
 #include <sys/wait.h>
 
-#include <algorithm>
-#include <charconv>
-
-#include "os/fd.h"
+#include "council/timing.h"
+#include "os/event_loop.h"
 #include "os/pidfd.h"
+#include "os/spare_pids.h"
 #include "warden/lines.h"
 #include "warden/processes.h"
-#include "warden/task_limit.h"
 
 namespace keyspan::warden {
 namespace {
 
-// The kernel has no lowest pid for a namespace, only a cursor, and no event when it moves. So init looks at
-// it again before the pids that are left could run out at this rate, and sooner while they are being taken.
-constexpr Duration kFastestPid = 4us;
-constexpr Duration kShortestNap = 500us;
-constexpr Duration kLongestNap = 16ms;  // a longer one would keep more of a large range in reserve
-constexpr uint32_t kBusyPids = 32;      // taken during one nap
-constexpr uint32_t kLooksPerCount = 256;
-
-class PidCursor {
- public:
-  explicit PidCursor(const Control& control) : file_(control.pid_cursor), pids_(control.pids) {}
-
-  bool rewind() {
-    seen_ = pids_.first - 1;
-    const bool done = write_number(file_, seen_);
-    count_reserve();
-    return done;
-  }
-
-  // Rewinds the cursor once it has reached the reserve. Returns when to look again.
-  Duration tend() {
-    const uint32_t last_pid = get();
-    const uint32_t taken = last_pid - std::exchange(seen_, last_pid);
-    if (taken >= kBusyPids) nap_ /= 4;
-    if (last_pid + 1 - pids_.first > reserve_start_) {
-      rewind();
-      return {};  // counting took the time of a nap
-    }
-    if (++looks_ % kLooksPerCount == 0 && reserve_ < pids_.count / 4) count_reserve();
-    nap_ = std::clamp(taken >= kBusyPids ? nap_ : nap_ * 2, kShortestNap,
-                      std::clamp(reserve_ * kFastestPid, kShortestNap, kLongestNap));
-    return nap_;
-  }
-
- private:
-  // The reserve is the upper half of the free pids, and at least the spare ones. The others go round, so that
-  // none comes back sooner than it must. The count can only rise until the cursor has reached the reserve.
-  void count_reserve() {
-    reserve_ = 0;
-    reserve_start_ = pids_.count;
-    uint32_t low = 0;  // below it are as many free pids as the reserve has
-    while (reserve_start_ > (reserve_ < kSparePids ? 0 : low) && reserve_ * kFastestPid < kLongestNap) {
-      if (!is_free(--reserve_start_)) continue;
-      ++reserve_;
-      while (low < reserve_start_ && !is_free(low)) ++low;
-      ++low;
-    }
-  }
-
-  bool is_free(uint32_t place) const {
-    return sched_getscheduler(static_cast<pid_t>(pids_.first + place)) < 0;
-  }
-
-  uint32_t get() const {
-    std::array<char, 16> text;
-    const ssize_t size = pread(file_, text.data(), text.size(), 0);
-    uint32_t last_pid = 0;
-    std::from_chars(text.data(), text.data() + std::max<ssize_t>(size, 0), last_pid);
-    return last_pid;
-  }
-
-  int file_;
-  PidRange pids_;
-  uint32_t seen_ = 0;
-  uint32_t reserve_ = 0;
-  uint32_t reserve_start_ = 0;  // its place in the range
-  uint32_t looks_ = 0;
-  Duration nap_ = kShortestNap;
-};
+// Makes a fork fail with EAGAIN before a node has more tasks than its range has pids. The inner namespace's
+// pid_max cannot, since pids then wrap to 300. But every task takes a pid in this one too. The setting is the
+// whole machine's before Linux 6.14, and is then left alone. A machine with hundreds of cores refuses a very
+// low one, and has no limit.
+void limit_tasks(const Control& control) {
+  utsname system{};
+  if (uname(&system) != 0 || strverscmp(system.release, "6.14") < 0) return;
+  write_number(os::Fd(open(kPidMaxFile, O_WRONLY | O_CLOEXEC)).get(),
+               os::kReservedPids + control.pids.count - kSparePids);
+}
 
 // When the last descriptor of a userfaultfd closes, its programs read zeros from absent pages. So init kills
 // them before it lets go of the shared table. If it is killed itself, it lets go first. The anchor is one
 // more holder for that, which the kernel kills last, because it goes through a namespace in the order of
 // pids.
-bool start_anchor(const Control& control) {
-  const std::array inner_and_outer{control.anchor_pid(), control.outer_pid_max - 1};
+bool start_anchor(const pid_t& pid) {
   clone_args arguments{.flags = CLONE_FILES,
                        .exit_signal = SIGCHLD,
-                       .set_tid = reinterpret_cast<uint64_t>(inner_and_outer.data()),
-                       .set_tid_size = inner_and_outer.size()};
+                       .set_tid = reinterpret_cast<uint64_t>(&pid),
+                       .set_tid_size = 1};
   if (const long child = syscall(SYS_clone3, &arguments, sizeof arguments); child != 0) return child > 0;
   take_name("page-anchor");
   for (;;) pause();
 }
 
-bool has_programs(const Control& control) {
-  return control.runs > 0 ||
-         std::ranges::any_of(control.groups, [](const GroupSlot& group) { return group.freeze_file >= 0; });
-}
-
-// The /proc of the caller's pid namespace, mounted nowhere.
-int open_own_proc() {
-  const os::Fd context(fsopen("proc", FSOPEN_CLOEXEC));
-  if (!context || fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0) return -1;
-  return fsmount(context.get(), FSMOUNT_CLOEXEC, 0);
+// The shared table has the descriptors that hold calls and exits. A live agent lets those go itself. After a
+// dead one, the council expels the node when its lease has ended.
+void linger(const Control& control) {
+  std::array<pollfd, 2> ends{{{control.reaper, POLLIN}, {control.agent, POLLIN}}};
+  while (poll(ends.data(), ends.size(), -1) <= 0) continue;
+  const Time expulsion = control.lease_end.load() + council::lease_margin(control.lease);
+  os::has_ended(control.reaper,
+                ceil<std::chrono::milliseconds>(std::max(expulsion - os::SystemClock().now(), 0ns)));
 }
 
 }  // namespace
-
-void take_name(const char* name) {
-  prctl(PR_SET_NAME, name);
-  std::array<char, 4096> words;
-  const os::Fd file(open("/proc/self/cmdline", O_RDONLY | O_CLOEXEC));
-  std::fill_n(program_invocation_name, read(file.get(), words.data(), words.size()), '\0');
-}
 
 void run_init(Control& control) {
   prctl(PR_SET_PDEATHSIG, kWakeInit);
   prctl(PR_SET_NAME, "keyspan-init");
   mlockall(MCL_CURRENT | MCL_ONFAULT);  // the fence must not wait for a disk
-  sigset_t others;
-  sigfillset(&others);
-  for (const int waker : {SIGCHLD, kWakeInit}) {
-    signal(waker, [](int) {});
-    sigdelset(&others, waker);
-  }
+  const sigset_t others = catch_wakers();
 
-  PidCursor cursor(control);
-  if (!start_anchor(control) || !cursor.rewind()) {
-    give_up(control, errno == EAGAIN ? "cannot start the anchor"
-                                     : "the node's pids are above this machine's limit (set the sysctl "
-                                       "kernel.pid_max to 4194304)");
-  }
-  control.node_proc = open_own_proc();
-  if (control.node_proc < 0)
-    give_up(control, "cannot mount the node's /proc (run as root, outside a container)");
-  control.ready = true;
-  eventfd_write(control.wake_agent, 1);
+  limit_tasks(control);
+  const pid_t anchor = own_pid_max() - 1;
+  if (!start_anchor(anchor)) give_up(control, "cannot start the anchor");
+  if (start_namespace(control, control.reaper) == 0) run_reaper(control);
+  write_number(control.pid_cursor, os::kReservedPids);
 
-  std::array<pollfd, 2> guards{{{control.warden, POLLIN}, {control.agent, POLLIN}}};
+  std::array<pollfd, 3> guards{{{control.warden, POLLIN}, {control.agent, POLLIN}, {control.reaper, POLLIN}}};
   while (!control.ending) {
-    for (pid_t child = 0; (child = waitpid(-1, nullptr, WNOHANG | __WALL)) > 0;) {
-      if (child == control.anchor_pid() && !start_anchor(control)) control.ending = true;
-    }
-    const timespec nap{.tv_nsec = cursor.tend().count()};
-    if (control.ending ||
-        ppoll(guards.data(), guards.size(), has_programs(control) ? &nap : nullptr, &others) > 0)
-      break;
+    if (waitpid(anchor, nullptr, WNOHANG) == anchor && !start_anchor(anchor)) break;
+    if (ppoll(guards.data(), guards.size(), nullptr, &others) > 0) break;
   }
   control.ending = true;
   syscall(SYS_kill, -1, SIGKILL);
+  control.killed = true;
+  linger(control);
   _exit(0);
 }
 

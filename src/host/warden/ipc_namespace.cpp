@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sched.h>
-#include <sys/sem.h>
 #include <sys/stat.h>
 
 #include <fstream>
@@ -37,12 +36,12 @@ void write_limits(const fs::path& directory, const Limits& limits) {
 }
 
 // A new namespace has POSIX queues of its own too, and would give them the kernel's default limits.
-void enter_new_namespace(const char* failure) {
+void enter_new_namespace() {
   std::map<fs::path, std::string> queue_limits;
   std::error_code no_queues;
   for (const auto& file : fs::directory_iterator("/proc/sys/fs/mqueue", no_queues))
     std::ifstream(file.path()) >> queue_limits[file.path()];
-  os::must(unshare(CLONE_NEWIPC), failure);
+  os::must(unshare(CLONE_NEWIPC), "cannot make an IPC namespace");
   for (const auto& [path, text] : queue_limits) write_limit(path, text);
 }
 
@@ -62,15 +61,8 @@ void leave_no_room() {
 
 }  // namespace
 
-void enter_sealed_ipc_namespace() {
-  enter_new_namespace("cannot make an IPC namespace (run keyspand as root)");
-  os::must(semget(IPC_PRIVATE, kLifeSemaphores, 0666),
-           "cannot make a semaphore (the kernel needs CONFIG_SYSVIPC)");
-  leave_no_room();
-}
-
 void enter_empty_ipc_namespace() {
-  enter_new_namespace("cannot make an IPC namespace");
+  enter_new_namespace();
   leave_no_room();
 }
 

@@ -6,11 +6,8 @@
 
 namespace keyspan::warden {
 
-// Moves the calling thread into a new IPC namespace that holds one set of semaphores and has no room for
-// more, so that a call that escapes the shim cannot make a private object.
-void enter_sealed_ipc_namespace();
-
-// The same, without the set.
+// Moves the calling thread into a new IPC namespace that has no room for any object, so that a call that
+// escapes the shim cannot make a private one.
 void enter_empty_ipc_namespace();
 
 // Writes the files that programs see in place of the sealed namespace's /proc/sys/kernel limits.

@@ -13,6 +13,7 @@
 
 #include "fuse/mount.h"
 #include "warden/cgroups.h"
+#include "warden/exit_gate.h"
 #include "warden/warden.h"
 
 namespace keyspan::warden {
@@ -105,9 +106,11 @@ void check_shim() {
 }
 
 constexpr Requirement kRequirements[] = {
-    {"privileges", check_privileges}, {"kernel", check_kernel},     {"namespaces", check_namespaces},
-    {"pids", check_pid_limit},        {"seccomp", check_seccomp},   {"userfaultfd", check_userfaultfd},
-    {"cgroups", check_cgroups},       {"fuse", fuse::check_kernel}, {"shim", check_shim},
+    {"privileges", check_privileges}, {"kernel", check_kernel},
+    {"namespaces", check_namespaces}, {"pids", check_pid_limit},
+    {"seccomp", check_seccomp},       {"userfaultfd", check_userfaultfd},
+    {"cgroups", check_cgroups},       {"fuse", fuse::check_kernel},
+    {"exits", check_accounting},      {"shim", check_shim},
 };
 
 }  // namespace

@@ -68,14 +68,20 @@ uint32_t kill_strays(const Control& control) {
   if (!control.ready) return 0;
   uint32_t running = 0;
   any_task(control.node_proc, ".", [&](pid_t pid, int process) {
-    if (pid != 1 && pid != control.anchor_pid() && runs_astray(process, control.group_name.data()) &&
-        !is_relay(process)) {
+    if (pid != 1 && runs_astray(process, control.group_name.data()) && !is_relay(process)) {
       os::send_signal(process, SIGKILL);
       ++running;
     }
     return false;
   });
   return running;
+}
+
+bool has_dying_programs(const Control& control) {
+  const auto has_dying_thread = [](pid_t, int process) {
+    return any_task(process, "task", [](pid_t, int thread) { return is_dying(thread); });
+  };
+  return control.ready && any_task(control.node_proc, ".", has_dying_thread);
 }
 
 }  // namespace keyspan::warden

@@ -14,7 +14,9 @@
 #include "os/pidfd.h"
 #include "warden/cgroups.h"
 #include "warden/entry_server.h"
+#include "warden/exit_gate.h"
 #include "warden/ipc_namespace.h"
+#include "warden/lines.h"
 #include "warden/moves.h"
 #include "warden/process_record.h"
 #include "warden/processes.h"
@@ -26,7 +28,8 @@ namespace fs = std::filesystem;
 
 // How long init gets to end by itself before the cgroups are asked whether the programs are gone.
 constexpr time_t kKillingSeconds = 1;
-constexpr int kLastQuotaServer = 3;
+constexpr int kLastCheck = 3;
+constexpr auto kOldInitPatience = 100ms;
 
 struct Unmap {
   void operator()(Control* control) const { munmap(control, sizeof(Control)); }
@@ -59,10 +62,24 @@ os::Fd open_guards_group() {
   return open_file(path, O_RDONLY | O_DIRECTORY);
 }
 
-// The warden process and init, with the descriptors that they use.
+pid_t pid_of(int pidfd) {
+  return static_cast<pid_t>(proc_field("/proc/self/fdinfo/", pidfd, "", "Pid:", 10));
+}
+
+// The init of a dead agent waits for that incarnation's expulsion, which a new one proves.
+fs::path end_old_init(const fs::path& run_dir) {
+  if (const LiveProcess init = find_process(run_dir / kInitRecord); init && !remove_old_groups(run_dir)) {
+    os::send_signal(init.pidfd.get(), SIGKILL);
+    os::has_ended(init.pidfd.get(), kOldInitPatience);
+  }
+  return run_dir;
+}
+
+// The processes of processes.h, with the descriptors that they use.
 class Guards {
  public:
-  explicit Guards(Control& control) : control_(control) {
+  Guards(os::EventLoop& loop, Control& control, ExitGate::Handler hold_exit)
+      : exit_gate(std::in_place, loop, control, std::move(hold_exit)), control_(control) {
     control.agent = agent_.get();
     control.wake_warden = wake_warden.get();
     control.wake_agent = wake_agent.get();
@@ -77,17 +94,20 @@ class Guards {
   ~Guards() {
     os::send_signal(control_.init, SIGKILL);
     os::send_signal(warden.get(), SIGKILL);
+    exit_gate.reset();
     siginfo_t ignored;
     if (control_.init >= 0 && !programs_gone) os::has_ended(control_.init, kKillingSeconds * 1000ms);
     waitid(P_PIDFD, warden.get(), &ignored, WEXITED | __WALL);
-    const os::Fd init(control_.init);
-    const os::Fd node_proc(control_.node_proc);
+    for (const int descriptor : {control_.init, control_.reaper, control_.node_proc})
+      const os::Fd closed(descriptor);
   }
 
-  void wait_until_ready() const {
-    std::array<pollfd, 2> events{{{wake_agent.get(), POLLIN}, {warden.get(), POLLIN}}};
-    while (!control_.ready || control_.init_pid == 0) {
+  void wait_until_ready() {
+    std::array<pollfd, 3> events{
+        {{wake_agent.get(), POLLIN}, {warden.get(), POLLIN}, {exit_gate->device(), POLLIN}}};
+    while (!control_.ready) {
       poll(events.data(), events.size(), -1);
+      exit_gate->serve();
       drain(wake_agent);
       if (events[1].revents == 0) continue;
       if (control_.failed_step == nullptr) throw std::runtime_error("the warden was killed as it started");
@@ -96,6 +116,7 @@ class Guards {
     eventfd_write(wake_agent.get(), 1);  // a freeze may have been among what was drained
   }
 
+  std::optional<ExitGate> exit_gate;
   os::Fd wake_warden = make_event();
   os::Fd wake_agent = make_event();
   os::Fd warden;  // a pidfd
@@ -116,29 +137,32 @@ class Warden::Impl {
  public:
   Impl(os::EventLoop& loop, const fs::path& run_dir, PidRange pids, const Settings& settings, Time lease_end,
        Hooks hooks)
-      : loop_(loop), hooks_(std::move(hooks)), lease_(settings.lease), groups_(loop, *control_, run_dir) {
+      : loop_(loop),
+        hooks_(std::move(hooks)),
+        lease_(settings.lease),
+        groups_(loop, *control_, end_old_init(run_dir)) {
     KS_CHECK(pids.first > 1 && pids.count > 0);
     control_->pids = pids;
+    control_->lease = settings.lease;
     control_->freeze_ahead = settings.lease / 10;
     control_->lease_end = lease_end;
     std::random_device random;
     fmt::format_to(control_->group_name.data(), "keyspan-{:08x}{:08x}", random(), random());
 
-    enter_sealed_ipc_namespace();
+    enter_empty_ipc_namespace();
     publish_limits(run_dir, settings.limits);
-    guards_.emplace(*control_);
+    guards_.emplace(loop, *control_, std::bind_front(&Impl::on_exit, this));
     guards_->wait_until_ready();
+    first_processes_ = {pid_of(control_->init), pid_of(control_->reaper)};
     record_process(run_dir / kWardenRecord, guards_->warden_pid);
-    record_process(run_dir / kInitRecord, control_->init_pid);
-    pid_namespace_ = open_file(fmt::format("/proc/{}/ns/pid", control_->init_pid.load()), O_RDONLY);
+    record_process(run_dir / kInitRecord, first_processes_[0]);
+    pid_namespace_ = open_file(fmt::format("/proc/{}/ns/pid", first_processes_.back()), O_RDONLY);
     ipc_namespace_ = open_file("/proc/thread-self/ns/ipc", O_RDONLY);
 
     entry_.emplace(loop, run_dir, *control_, groups_, space_tags_, hooks_.find_space,
                    [this](KeySpaceId space, std::function<void()> done) {
-                     // A program that died with init must hear why, not that all is well. A killed init
-                     // loses its memory before it kills the programs, but ends only after them.
-                     if (control_->ending || faccessat(control_->node_proc, "1/exe", F_OK, 0) != 0)
-                       on_guard_lost();
+                     // A program that died with init must hear why, not that all is well.
+                     if (control_->ending || has_lost_a_namespace()) on_guard_lost();
                      if (!why_killed_) hooks_.settle(space, std::move(done));
                    });
     freeze_watch_ = loop.watch(control_->wake_agent, EPOLLIN, [this](uint32_t) { on_freeze_or_thaw(); });
@@ -152,6 +176,19 @@ class Warden::Impl {
  private:
   friend class Warden;
 
+  // The first process of one loses its memory before it kills the others, but ends only after them.
+  bool has_lost_a_namespace() const {
+    return std::ranges::any_of(first_processes_, [](pid_t pid) {
+      return access(ShortPath("/proc/", pid, "/exe").c_str(), F_OK) != 0;
+    });
+  }
+
+  void on_exit(pid_t pid, std::function<void()> let_go) {
+    if (pid != 1 && hooks_.hold_exit) return hooks_.hold_exit(pid, std::move(let_go));
+    if (pid == 1 && entry_) on_guard_lost();
+    let_go();
+  }
+
   void kill_programs(const std::string& why) {
     if (why_killed_) return;
     why_killed_ = why;
@@ -162,18 +199,19 @@ class Warden::Impl {
 
     // Init ends only when every program has been reaped, which a stopped `keyspan run` does not do.
     const itimerspec each_period{.it_interval = {kKillingSeconds, 0}, .it_value = {kKillingSeconds, 0}};
-    timerfd_settime(quota_server_timer_.get(), 0, &each_period, nullptr);
-    quota_server_watch_ = loop_.watch(quota_server_timer_.get(), EPOLLIN, [this](uint32_t) {
-      drain(quota_server_timer_);
-      take_quota_server();
+    timerfd_settime(killing_timer_.get(), 0, &each_period, nullptr);
+    killing_watch_ = loop_.watch(killing_timer_.get(), EPOLLIN, [this](uint32_t) {
+      drain(killing_timer_);
+      check_killing();
     });
   }
 
   // A thread that waits for a hung disk outlives its SIGKILL, but runs none of its program's code again.
-  void take_quota_server() {
+  void check_killing() {
+    if (control_->killed && hooks_.ends_must_wait && hooks_.ends_must_wait()) return;
     os::send_signal(control_->init, SIGKILL);
     if (groups_.any_populated()) {
-      if (!groups_.kill_all() || ++quota_servers_ < kLastQuotaServer) return;
+      if (!groups_.kill_all() || ++killing_checks_ < kLastCheck) return;
       spdlog::warn("some killed programs are stuck in the kernel, and the node goes on without their end");
     }
     report_gone();
@@ -201,7 +239,7 @@ class Warden::Impl {
 
   void report_gone() {
     init_watch_ = {};
-    quota_server_watch_ = {};
+    killing_watch_ = {};
     freeze_watch_ = {};
     guards_->programs_gone = true;
     hooks_.on_programs_gone(*why_killed_);
@@ -234,19 +272,20 @@ class Warden::Impl {
   SpaceTags space_tags_;
   Cgroups groups_;  // outlives the guards, which use its descriptors
   std::optional<Guards> guards_;
+  std::array<pid_t, 2> first_processes_{};  // of the pid namespaces, the outer first
   std::optional<EntryServer> entry_;
   os::Fd pid_namespace_;
   os::Fd ipc_namespace_;
-  os::Fd quota_server_timer_{
+  os::Fd killing_timer_{
       os::must(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK), "cannot make a timer")};
   std::optional<std::string> why_killed_;
-  int quota_servers_ = 0;
+  int killing_checks_ = 0;
   bool reported_frozen_ = false;
   uint32_t reported_strays_ = 0;
   os::EventLoop::Watch freeze_watch_;
   os::EventLoop::Watch warden_watch_;
   os::EventLoop::Watch init_watch_;
-  os::EventLoop::Watch quota_server_watch_;
+  os::EventLoop::Watch killing_watch_;
 };
 
 Warden::Warden(os::EventLoop& loop, const fs::path& run_dir, PidRange pids, const Settings& settings,
@@ -263,6 +302,7 @@ void Warden::extend_lease(Time lease_end) {
 }
 
 void Warden::kill_programs(const std::string& why) { impl_->kill_programs(why); }
+void Warden::let_exits_go() { impl_->guards_->exit_gate.reset(); }
 void Warden::refuse_new_programs(const std::string& why) { impl_->entry_->refuse_new(why); }
 void Warden::accept_new_programs() { impl_->entry_->accept_new(); }
 bool Warden::has_programs() const { return impl_->control_->runs > 0 || impl_->groups_.any_populated(); }
@@ -272,6 +312,7 @@ int Warden::pid_namespace() const { return impl_->pid_namespace_.get(); }
 int Warden::node_proc() const { return impl_->control_->node_proc; }
 int Warden::ipc_namespace() const { return impl_->ipc_namespace_.get(); }
 pid_t Warden::warden_pid() const { return impl_->guards_->warden_pid; }
-pid_t Warden::init_pid() const { return impl_->control_->init_pid; }
+pid_t Warden::reaper_pid() const { return impl_->first_processes_.back(); }
+pid_t Warden::init_pid() const { return impl_->first_processes_[0]; }
 
 }  // namespace keyspan::warden

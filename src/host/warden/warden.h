@@ -45,16 +45,22 @@ struct Hooks {
   // node's pages are saved. It may be called at once, after the Warden is destroyed, or never.
   std::function<void(KeySpaceId space, std::function<void()> done)> settle;
 
+  // The process is in its exit, and nobody can see its end before `let_go`, which is called as `done` is.
+  std::function<void(pid_t pid, std::function<void()> let_go)> hold_exit;
+
+  // Asked each second after kill_programs(): whether some are held for a reason that still stands.
+  std::function<bool()> ends_must_wait;
+
   // The user of a `keyspan run` wants to enter a named key space. `done` is called as for `settle`.
   std::function<void(pid_t runner, const std::string& name,
                      std::function<void(absl::StatusOr<KeySpace>)> done)>
       find_space;
 };
 
-// Starts the warden process, the pid namespace's init, and `run_dir`/entry.sock.
+// Starts the warden process, the pid namespaces, and `run_dir`/entry.sock.
 //
 // Make it on the event loop's thread, which it moves into the node's new IPC namespace. That namespace
-// holds one set (programs/exit_bell.h) and has no room for another object.
+// has no room for any object.
 class Warden {
  public:
   // Throws if the namespaces cannot be made.
@@ -70,6 +76,9 @@ class Warden {
 
   // Kills every program, frozen or not. `keyspan run` prints `why`, such as "the node was expelled".
   void kill_programs(const std::string& why);
+
+  // No exit is held any more.
+  void let_exits_go();
 
   // From now on `keyspan run` fails and prints `why`. Programs that are inside go on, and may fork.
   void refuse_new_programs(const std::string& why);
@@ -91,6 +100,7 @@ class Warden {
   // As the agent's pid namespace numbers them.
   pid_t warden_pid() const;
   pid_t init_pid() const;
+  pid_t reaper_pid() const;  // pid 1 to the programs
 
  private:
   class Impl;

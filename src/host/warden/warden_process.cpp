@@ -16,7 +16,6 @@
 #include "warden/lines.h"
 #include "warden/moves.h"
 #include "warden/processes.h"
-#include "warden/task_limit.h"
 
 namespace keyspan::warden {
 namespace {
@@ -24,8 +23,11 @@ namespace {
 // A thaw that waits for hide_freeze() looks this often.
 constexpr auto kHiderPoll = 1ms;
 
-// Init's end is held up by a stopped `keyspan run`, long after every program has had its SIGKILL.
+// An init that has not killed the programs by then is killed itself, which kills them too.
 constexpr auto kKillingPatience = 1000ms;
+
+// After so many leases, a stopped agent that keeps a killed program from ending is made to go on.
+constexpr int kLeasesToContinue = 10;
 
 timespec to_timespec(Duration span) { return {.tv_sec = span / 1s, .tv_nsec = (span % 1s).count()}; }
 
@@ -76,7 +78,9 @@ class LeaseKeeper {
     const Duration left = lease_end - control_.freeze_ahead - clock_.now();
     if (left <= 0ns) {
       if (!control_.frozen) freeze();
-      return 1h;
+      if (-left > kLeasesToContinue * control_.lease && has_dying_programs(control_))
+        os::send_signal(control_.agent, SIGCONT);
+      return control_.lease;
     }
     if (is_hiding()) return kHiderPoll;
     set_fence(lease_end);
@@ -144,19 +148,6 @@ class LeaseKeeper {
 
 }  // namespace
 
-pid_t clone_sharing_descriptors(uint64_t more_flags, int& pidfd, int cgroup) {
-  clone_args arguments{.flags = CLONE_FILES | CLONE_PIDFD | more_flags,
-                       .pidfd = reinterpret_cast<uint64_t>(&pidfd),
-                       .cgroup = static_cast<uint64_t>(cgroup)};
-  return syscall(SYS_clone3, &arguments, sizeof arguments);
-}
-
-void give_up(Control& control, const char* step) {
-  control.failed_errno = errno;
-  control.failed_step = step;
-  _exit(1);
-}
-
 void run_warden(Control& control) {
   sigset_t all;
   sigfillset(&all);
@@ -172,8 +163,7 @@ void run_warden(Control& control) {
   LeaseKeeper keeper(control);
   keeper.enforce();
 
-  start_init(control);
-  eventfd_write(control.wake_agent, 1);
+  if (start_namespace(control, control.init) == 0) run_init(control);
 
   std::array<pollfd, 4> events{{{control.wake_warden, POLLIN},
                                 {control.agent, POLLIN},
@@ -188,9 +178,12 @@ void run_warden(Control& control) {
     ppoll(events.data(), events.size(), &nap, nullptr);
   }
 
-  // Stay to reap init, and to hold the descriptors should it and the anchor be killed.
+  // Stay to hold the descriptors, should init and the anchor be killed.
   os::send_signal(control.init, kWakeInit);
-  if (!os::has_ended(control.init, kKillingPatience)) os::send_signal(control.init, SIGKILL);
+  for (auto waited = 0ms; !control.killed && waited < kKillingPatience; ++waited) {
+    if (os::has_ended(control.init, 1ms)) break;
+  }
+  if (!control.killed) os::send_signal(control.init, SIGKILL);
   reap(control.init, WNOHANG);
   _exit(0);
 }

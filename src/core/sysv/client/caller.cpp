@@ -452,10 +452,15 @@ bool Caller::go_round(Pending& pending, ShardId lost) {
 
 // ---- The ends of processes ----
 
-void Caller::end_undo_list(UndoList list, int32_t pid) {
+bool Caller::may_have_adjustments(UndoList list) const {
+  const auto found = lists_.find(list);
+  return found != lists_.end() && !found->second.shards.empty();
+}
+
+void Caller::end_undo_list(UndoList list, int32_t pid, std::function<void()> undone) {
   for (const std::function<void()>& give_result : save_queue_.take_results_of(list)) give_result();
   auto found = lists_.find(list);
-  if (found == lists_.end() || found->second.end) return;
+  if (found == lists_.end() || found->second.end) return undone ? undone() : void();
   if (found->second.calls > 0) leave_harmless_calls(list);
   found->second.end = {++last_id_, list, pid};
   const std::vector<CallId> calls =
@@ -465,7 +470,11 @@ void Caller::end_undo_list(UndoList list, int32_t pid) {
   for (CallId call : calls) {
     if (const std::optional<ShardId> shard = calls_.at(call).shard) homes.insert(*shard);
   }
-  ends_.open_undo(last_id_, pid, std::move(homes));
+  if (undone) {
+    unseen_ends_[last_id_] = std::move(undone);
+  } else {
+    ends_.open_undo(last_id_, pid, std::move(homes));
+  }
   if (found->second.calls == 0) return apply_undo(list);
 
   // The whole node waits for this end, so its calls must not wait for the offers made to others.
@@ -502,7 +511,7 @@ void Caller::end_work(UndoList list) {
 void Caller::apply_undo(UndoList list) {
   ListUse use = std::move(lists_.extract(list).mapped());
   const EndUndo end = *use.end;
-  if (use.shards.empty()) return ends_.confirm(end.call);
+  if (use.shards.empty()) return confirm_end(end.call);
   undo_queue_.push({end, std::move(use.shards)});
   send_undos();
 }
@@ -512,11 +521,16 @@ void Caller::send_undos() {
     const CallId end = next->end.call;
     gatherer_.gather(end, next->end, std::move(next->homes), [this, end](const auto&) {
       undo_queue_.confirm(end);
-      ends_.confirm(end);
+      confirm_end(end);
       send_undos();
     });
     ends_.on_sent(end);
   }
+}
+
+void Caller::confirm_end(CallId end) {
+  const auto unseen = unseen_ends_.extract(end);
+  unseen ? unseen.mapped()() : ends_.confirm(end);
 }
 
 void Caller::age() {

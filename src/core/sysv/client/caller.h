@@ -104,8 +104,9 @@ class Caller final : public ShardClient {
   void confirm_attach(int32_t segment, CallId attach);
 
   // The list's last user has ended, and its calls have been interrupted. Applies the adjustments once
-  // those calls are settled.
-  void end_undo_list(UndoList list, int32_t pid);
+  // those calls are settled. If nobody can see the end before `undone` is called, nothing else waits for it.
+  void end_undo_list(UndoList list, int32_t pid, std::function<void()> undone = nullptr);
+  bool may_have_adjustments(UndoList list) const;
 
   // A user of the list has something under way, such as a store at a page's shard, that its undo must follow.
   void begin_work(UndoList list) { ++lists_[list].calls; }
@@ -211,6 +212,7 @@ class Caller final : public ShardClient {
   void leave_harmless_calls(UndoList list);
   void apply_undo(UndoList list);
   void send_undos();
+  void confirm_end(CallId end);
   void after_ends(EndBarrier::Concern concern, std::function<void()> done);
   std::function<void()> while_alive(std::function<void()> action) const;
 
@@ -229,6 +231,7 @@ class Caller final : public ShardClient {
   absl::btree_set<std::pair<Kind, int32_t>> declined_;  // objects
   absl::btree_set<CallId> deferred_;                    // counted sleepers, whose offers wait for the thaw
   EndBarrier ends_;
+  absl::flat_hash_map<CallId, std::function<void()>> unseen_ends_;
   UndoQueue undo_queue_;
   Gatherer gatherer_;
   // A topic is here while its survey is out, with the calls that have come since. They share the next.

@@ -50,8 +50,8 @@ struct RunOrder {
 // A witness has one question open at a time, and all that arrives meanwhile shares the next.
 //
 // A call that others have overtaken is heard again, as often as that takes. It then bars later calls and
-// interrupts, unless a witness is suspected, so the ends that can overtake it run out. Only forks cannot be
-// barred.
+// interrupts, unless a witness is suspected, so the ends that can overtake it run out. A fork is counted at
+// once, but its answer is barred, which keeps its process from making another.
 class Inquiry {
  public:
   struct HeldCommand {

@@ -309,6 +309,20 @@ TEST_F(Witnesses, ACallOnASegmentIsHeardAsOftenAsForksOvertakeIt) {
   EXPECT_EQ(attacher.value(), 0);
 }
 
+TEST_F(Witnesses, AProcessThatForksWheneverItCanDoesNotKeepACallWaiting) {
+  const int32_t segment = make(c, Kind::Segment, 1);
+  for (const int node : {1, 2}) c.call(node, Attach{segment});
+  c.node(1).silent = true;
+  const Thread& asker = c.call(0, control(Kind::Segment, segment, IPC_STAT));
+  const Thread* fork = nullptr;
+  for (int round = 0; round < 5 && asker.value() == kBlocked; ++round) {
+    if (fork == nullptr || fork->value() != kBlocked) fork = &c.call(2, CountMappings{segment, +1});
+    let_answer_once(1, shard_of_id(c.settings, segment));
+  }
+  EXPECT_EQ(asker.value(), 0);
+  EXPECT_EQ(fork->value(), 0);
+}
+
 TEST_F(Witnesses, AnAttachPassesACallThatForksKeepOvertaking) {
   const int32_t segment = make(c, Kind::Segment, 1);
   for (const int node : {1, 2}) c.call(node, Attach{segment});

@@ -511,6 +511,11 @@ class ObjectTable {
 
   void run(Entry& entry, Call&& call, const StepContext& context) {
     if (standstill_.hold(call)) return;
+    if constexpr (kIsSegment) {
+      if (entry.object.is_awaited_last_detach(call) &&
+          standstill_.hold_detach(call, entry.object.header.space))
+        return;
+    }
     const Bearing bearing = entry.bearing_of(call, context);
     const Ticket stamp = inquiry_.stamp();
     if constexpr (!kIsSegment) entry.object.note_arrival(stamp);
@@ -528,8 +533,12 @@ class ObjectTable {
     if (inquiry_.hold_call(entry.object, entry.order, call, context)) return;
     entry.roll_call.note(bearing, call.from, call.arrived);
     entry.order.note(call.arrived, !only_reads(call.request));
-    if constexpr (kIsSegment)
+    if constexpr (kIsSegment) {
       ask_after(entry, entry.object.note_use(call, inquiry_, context), call.arrived, context);
+      if (entry.object.count_fork(call, context) &&
+          inquiry_.hold_call(entry.object, entry.order, call, context))
+        return;
+    }
     if (const auto* control = std::get_if<Control>(&call.request)) {
       const uint32_t mode = entry.object.header.mode;
       const bool is_named = (mode & kNamedSemaphore) != 0;

@@ -7,11 +7,11 @@
 namespace keyspan::sysv {
 namespace {
 
-// How many objects each shard has ever made, and how many it has if removals matter.
-auto history(const std::vector<Tally>& tallies, bool with_removals) {
+// How many objects each shard has ever made, and how many it has.
+auto history(const std::vector<Tally>& tallies) {
   std::map<std::pair<ShardId, Epoch>, std::pair<uint64_t, uint64_t>> counts;
   for (const Tally& tally : tallies)
-    counts[{tally.shard, tally.birth}] = {tally.made.objects, with_removals ? tally.usage.objects : 0};
+    counts[{tally.shard, tally.birth}] = {tally.made.objects, tally.usage.objects};
   return counts;
 }
 
@@ -73,14 +73,12 @@ void Gatherer::try_one_moment(const Survey& asked, TakeTallies done, bool holds,
   };
   const Survey opening = bound(holds ? Survey::Hold::Begin : Survey::Hold::None);
   const Survey closing = bound(holds ? Survey::Hold::End : Survey::Hold::None);
-  const bool with_removals = !holds || asked.kind != Kind::Segment;
   if (holds) holds_[asked.call] = {bound(Survey::Hold::Drop), patience};
   survey(opening, [=, this, done = std::move(done)](const std::vector<Tally>& before) {
-    survey(asked, [=, this, earlier = history(before, with_removals)](std::vector<Tally> tallies) {
+    survey(asked, [=, this, earlier = history(before)](std::vector<Tally> tallies) {
       if (holds && holds_.erase(asked.call) == 0) return try_one_moment(asked, done, false, 2 * patience);
       survey(closing, [=, this, tallies = std::move(tallies)](const std::vector<Tally>& after) {
-        history(after, with_removals) == earlier ? done(tallies)
-                                                 : try_one_moment(asked, done, !holds, patience);
+        history(after) == earlier ? done(tallies) : try_one_moment(asked, done, !holds, patience);
       });
     });
   });

@@ -42,6 +42,13 @@ bool Standstill::hold(Call& call) {
   return true;
 }
 
+bool Standstill::hold_detach(Call& call, KeySpaceId space) {
+  call.subject.credentials.space = space;  // a node's own call names none
+  if (!is_counted(call)) return false;
+  held_.push_back(std::move(call));
+  return true;
+}
+
 bool Standstill::withdraw(const Origin& from, CallId call, const StepContext& context) {
   const auto found = std::ranges::find_if(
       held_, [&](const Call& held) { return held.from == from && held.id == call && removes(held); });

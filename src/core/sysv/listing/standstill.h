@@ -8,7 +8,7 @@
 
 namespace keyspan::sysv {
 
-// Holds one shard's creations and removals while a node counts the objects of their space: see
+// Holds one shard's creations, removals and last detaches while a node counts the objects of their space: see
 // Gatherer::survey_one_moment. A suspected node holds nothing.
 class Standstill {
  public:
@@ -18,8 +18,9 @@ class Standstill {
 
   bool would_hold(const Call& call) const;
 
-  // True if the call must wait, and then takes it.
+  // These two are true if the call must wait, and then take it.
   bool hold(Call& call);
+  bool hold_detach(Call& call, KeySpaceId space);
 
   // True if it was a removal that waited here.
   bool withdraw(const Origin& from, CallId call, const StepContext& context);

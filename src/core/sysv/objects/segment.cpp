@@ -74,6 +74,19 @@ void Segment::answer(const Call& stat, int64_t value, const shmid_ds& descriptio
   times_.answer(stat, header.id, value, description, context);
 }
 
+bool Segment::count_fork(Call& call, const StepContext& context) {
+  auto* mappings = std::get_if<CountMappings>(&call.request);
+  if (mappings == nullptr || mappings->change <= 0 || mappings->failed != 0) return false;
+  count(call.from, std::exchange(mappings->change, 0), call.subject.pid, context);
+  return true;
+}
+
+bool Segment::is_awaited_last_detach(const Call& call) const {
+  const auto* count = std::get_if<CountMappings>(&call.request);
+  return count != nullptr && count->awaited && (header.mode & SHM_DEST) != 0 &&
+         std::cmp_greater_equal(-int64_t{count->change}, status_.mappings);
+}
+
 void Segment::run(const Call& call, const StepContext& context) {
   const Subject& subject = call.subject;
   if (const auto* attach = std::get_if<Attach>(&call.request)) {

@@ -31,14 +31,21 @@ class Segment {
   Demand demand(const Call& call, const Inquiry& inquiry, const StepContext& context) const;
   std::vector<Witness> sharers() const;
 
-  // Whether it waits behind another's hearing. Forks cannot, and may keep that from ever ending.
+  // Whether it waits behind another's hearing. A fork has happened, so only its answer can.
   bool can_be_barred(const Call& call) const {
+    if (const auto* count = std::get_if<CountMappings>(&call.request)) return count->change == 0;
     return std::holds_alternative<Attach>(call.request) && forked_at_ < call.entered;
   }
 
   // For each call as it runs. Gives those whose ends, if they have happened, should have set shm_lpid first.
   Demand note_use(const Call& call, const Inquiry& inquiry, const StepContext& context);
   void spend(uint32_t questions, const StepContext& context);
+
+  // If the call tells of a fork, counts that, and leaves the call with nothing to do but be answered.
+  bool count_fork(Call& call, const StepContext& context);
+
+  // Whether it would end the segment, and can wait as a removal can.
+  bool is_awaited_last_detach(const Call& call) const;
 
   void run(const Call& call, const StepContext& context);
   void hear(const Origin& from, const AttachNews& news, const StepContext& context);

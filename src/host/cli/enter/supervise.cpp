@@ -13,6 +13,7 @@
 #include <array>
 
 #include "cli/enter/enter.h"
+#include "cli/enter/held_end.h"
 #include "os/pidfd.h"
 #include "warden/entry_packet.h"
 
@@ -23,7 +24,17 @@ constexpr int kWitnessPatienceMs = 100;
 constexpr int kUnclaimedAfterMs = 500;
 constexpr std::chrono::seconds kExitPatience{2};
 
+constexpr timespec kLookInterval{.tv_sec = 1};
+constexpr int kLooksToExplain = 3;
+constexpr char kWhyHeld[] =
+    "runs no further, but its end waits for a node that does not answer, perhaps this one; see `keyspan "
+    "status`";
+
 using Merged = std::array<bool, NSIG>;
+
+void say(const char* name, std::string_view what) {
+  fputs(fmt::format("keyspan: {:?} {}\n", name, what).c_str(), stderr);
+}
 
 bool stops(int signal) { return signal == SIGTSTP || signal == SIGTTIN || signal == SIGTTOU; }
 
@@ -77,7 +88,7 @@ void suffer(int signal) {
 
 // A signal that is here before `latch` is closed may be older than the program, so it is passed on in any
 // case. A copy that the program has is still pending, and merges with it.
-int relay_until_end(pid_t program, const Helper& witness, os::Fd latch) {
+int relay_until_end(pid_t program, const Helper& witness, os::Fd latch, const char* name) {
   sigset_t all;
   sigfillset(&all);
   // A stop that was aimed at the program alone is not copied: the SIGCONT would be too, and this would sleep
@@ -85,11 +96,16 @@ int relay_until_end(pid_t program, const Helper& witness, os::Fd latch) {
   int asked_to_stop = 0;
   bool stopped = false;
   Merged merged{};
+  int looks_held = 0;
   for (;;) {
     siginfo_t info{};
     const timespec no_wait{};
-    const int signal = sigtimedwait(&all, &info, latch ? &no_wait : nullptr);
-    if (signal < 0 && errno == EAGAIN) latch = {};
+    const int signal = sigtimedwait(&all, &info, latch ? &no_wait : &kLookInterval);
+    if (signal < 0 && errno == EAGAIN) {
+      looks_held = !latch && is_end_held(program) ? looks_held + 1 : 0;
+      if (looks_held == kLooksToExplain) say(name, kWhyHeld);
+      latch = {};
+    }
     if (signal < 0) continue;
     if (stops(signal)) asked_to_stop = signal;
     if (signal == SIGCONT) asked_to_stop = 0;
@@ -171,17 +187,14 @@ Helper start_witness() {
 
 void supervise(pid_t program, const Admission& admission, const Helper& tracer, const Helper& witness,
                os::Fd latch, const char* name) {
-  const int status = relay_until_end(program, witness, std::move(latch));
+  const int status = relay_until_end(program, witness, std::move(latch), name);
   const int fatal_signal = WIFSIGNALED(status) ? WTERMSIG(status) : 0;
-  const auto say = [name](std::string_view what) {
-    fputs(fmt::format("keyspan: {:?} {}\n", name, what).c_str(), stderr);
-  };
   const warden::Packet answer = settle(admission.agent);
   dismiss(tracer, witness, admission.cgroup);
   if (fatal_signal == SIGKILL && !answer.text.empty()) {
-    say("was killed: " + answer.text);
+    say(name, "was killed: " + answer.text);
   } else if (answer.kind != warden::EntryPacket::Settled) {
-    say("ended, but its last writes to segments may be lost: " + answer.text);
+    say(name, "ended, but its last writes to segments may be lost: " + answer.text);
     if (status == 0) _exit(kExitKeyspanFailed);
   }
   if (fatal_signal != 0) {

@@ -99,6 +99,8 @@ void Spaces::bind(Entry& entry, const programs::Identity& who) {
   if (!by_process_.emplace(who.process, entry.space->id()).second) return;
   entry.owner = {who.process, who.host_pid, who.subject.pid, who.pidfd, who.subject.undo};
   entry.key_space = who.subject.credentials.space;
+  entry.was_identified = true;
+  owners_.insert(who.process);
 }
 
 void Spaces::unbind(Entry& entry) {
@@ -329,31 +331,45 @@ void Spaces::answer_when_settled(AddressSpaceId id, Bell bell) {
     if (std::exchange(found->second.rings[page], 0) > 1) return answer_when_settled(id, bell);
     found->second.space->answer(page);
   };
-  wiring_.server->when_settled([this, bell, answer, key_space = entry->second.key_space] {
+  const auto save = [this, bell, answer, key_space = entry->second.key_space] {
     if (bell == Bell::Release) return wiring_.cache->release(key_space, answer);
     if (bell == Bell::Save) return wiring_.cache->save_writes(key_space, answer);
     answer();
-  });
+  };
+  const auto settle = [this, save] { wiring_.server->when_settled(save); };
+  const bool may_have_detached = bell == Bell::Release || bell == Bell::Settle;
+  may_have_detached ? segments_.when_detached(entry->second.owner.pid, settle) : settle();
 }
 
-void Spaces::publish(Entry& entry, bool ended) {
+void Spaces::publish(Entry& entry, Ending ended) {
   Space& space = *entry.space;
   const std::vector<MemoryMap::Change> changes = space.layout().take_changes();
+  if (changes.empty()) return;
+  const int32_t pid = entry.guest.value_or(entry.owner.pid);
+  const programs::ExitHold hold = wiring_.server->delay_exit(
+      ended != Ending::None && !entry.was_identified ? programs::kUnknownProcess : pid);
   const auto tell_home = changes.size() > kFewChanges ? &Segments::add_to_sum : &Segments::count;
   for (const auto& [segment, count] : changes) {
     segments_.set_user(segment, space, space.layout().maps(segment));
     if (!space.layout().maps(segment)) wiring_.cache->on_unmapped(entry.owner.pid, segment);
-    (segments_.*tell_home)(segments_.shmid(segment), count, entry.guest.value_or(entry.owner.pid), ended);
+    (segments_.*tell_home)(segments_.shmid(segment), count, pid, ended, hold);
   }
 }
 
-void Spaces::remove_if_dead(AddressSpaceId id) {
+void Spaces::detach_all(Entry& entry, Ending how) {
+  if (unsettled_.contains(entry.space->id())) settle(entry);
+  entry.space->layout().unmap(0, UINT64_MAX);
+  publish(entry, how);
+}
+
+void Spaces::remove_if_dead(AddressSpaceId id, Ending how) {
   const auto found = entries_.find(id);
   if (found == entries_.end() || found->second.space->alive()) return;
+  if (wiring_.server->notice_exit(found->second.owner.process)) return;  // its pages are saved first
   Entry& entry = found->second;
-  if (unsettled_.contains(id)) settle(entry);
-  entry.space->layout().unmap(0, UINT64_MAX);
-  publish(entry, true);
+  if (!entry.was_identified && entry.space->layout().size() != 0)
+    exiting_[entry.key_space].push_back(wiring_.server->delay_exit(programs::kUnknownProcess));
+  detach_all(entry, how);
   unbind(entry);
   unwatched_.erase(id);
   if (--per_user_[entry.maker.uid] == 0) per_user_.erase(entry.maker.uid);
@@ -361,25 +377,48 @@ void Spaces::remove_if_dead(AddressSpaceId id) {
   on_gone(id);
 }
 
-void Spaces::on_exec(programs::ProcessId process) {
+void Spaces::on_exec(programs::ProcessId process) { leave(process, Ending::Seen); }
+
+void Spaces::leave(programs::ProcessId process, Ending how) {
   const auto bound = by_process_.find(process);
   if (bound == by_process_.end()) return;
   const AddressSpaceId id = bound->second;
   unbind(entries_.at(id));
-  remove_if_dead(id);  // it lives on if another process shares it
-  if (entries_.contains(id)) orphaned_.push_back(id);
+  remove_if_dead(id, how);  // it lives on if another process shares it
+  if (find(id) != nullptr && find(id)->layout().size() != 0) orphaned_.push_back(id);
 }
 
 // Its detaches belong to the process that leaves it last.
 void Spaces::find_heir(AddressSpaceId id) {
   for (const pid_t pid : wiring_.server->node_pids()) {
     if (find(id) == nullptr || owner(id).process != 0) return;
+    if (pid == owner(id).pid) continue;  // it has left, but may still be held in its exit
     const pid_t host_pid = host_thread(pid);
     if (ProcessMappings(host_pid).memory() == find(id)->userfault().state().memory) identify(id, host_pid);
   }
 }
 
-void Spaces::on_exit(programs::ProcessId process) { on_exec(process); }
+void Spaces::on_leaving(programs::ProcessId process, sysv::KeySpaceId space, bool releases,
+                        const programs::ExitHold& saving) {
+  if (!releases && !owners_.contains(process)) return;
+  if (const auto bound = by_process_.find(process); bound != by_process_.end()) {
+    for (const Mapping& run : find(bound->second)->layout().runs())
+      wiring_.cache->on_unmapped(owner(bound->second).pid, run.segment);
+  }
+  exiting_[space].push_back(saving);
+}
+
+void Spaces::on_departure(programs::ProcessId process) {
+  owners_.erase(process);
+  const auto bound = by_process_.find(process);
+  if (bound == by_process_.end() || find(bound->second)->userfault().state().users != 1) return;
+  detach_all(entries_.at(bound->second), Ending::Unseen);
+}
+
+void Spaces::on_exit(programs::ProcessId process) {
+  leave(process, Ending::Unseen);
+  owners_.erase(process);
+}
 
 void Spaces::on_notice() {
   settle_all();
@@ -405,11 +444,22 @@ bool Spaces::on_recount() {
   return complete && unrecounted_.empty();
 }
 
+// The cache may be running when an exit is noticed, and is when it has saved.
+void Spaces::save_for_exits() {
+  for (auto& [space, waiting] : std::exchange(exiting_, {})) {
+    wiring_.cache->release(space, [this, holds = std::move(waiting)]() mutable {
+      std::ranges::move(holds, std::back_inserter(saved_));
+    });
+  }
+  std::exchange(saved_, {}).clear();
+}
+
 void Spaces::poll() {
   settle_all();
   for (const AddressSpaceId id : std::exchange(orphaned_, {})) {
     if (find(id) != nullptr && find(id)->alive()) find_heir(id);
   }
+  save_for_exits();
   absl::erase_if(late_, [&](AddressSpaceId id) {
     const auto entry = entries_.find(id);
     if (entry == entries_.end()) return true;
@@ -420,6 +470,7 @@ void Spaces::poll() {
 }
 
 Time Spaces::next_deadline() const {
+  if (!exiting_.empty() || !saved_.empty()) return {};
   return late_.empty() && unsettled_.empty() ? kNever : wiring_.now() + kLookAtLate;
 }
 
@@ -440,6 +491,9 @@ void Spaces::end() {
   }
   entries_.clear();
   by_process_.clear();
+  owners_.clear();
+  exiting_.clear();
+  saved_.clear();
   per_user_.clear();
   unsettled_.clear();
   unrecounted_.clear();

@@ -67,6 +67,9 @@ class Spaces final : public programs::ProcessObserver {
   void end();
 
   void on_exec(programs::ProcessId process) override;
+  void on_leaving(programs::ProcessId process, sysv::KeySpaceId space, bool releases,
+                  const programs::ExitHold& saving) override;
+  void on_departure(programs::ProcessId process) override;
   void on_exit(programs::ProcessId process) override;
   void on_notice() override;
   void on_noticed() override { segments_.send_sums(); }
@@ -87,6 +90,7 @@ class Spaces final : public programs::ProcessObserver {
     Maker maker;
     sysv::KeySpaceId key_space = sysv::kDefaultSpace;  // the owner's
     std::array<uint64_t, kBells> rings{};              // since the wait for each bell began
+    bool was_identified = false;
     bool muted = false;
     bool surveyed = false;  // since its events were last read
     int complaints = 0;
@@ -115,8 +119,11 @@ class Spaces final : public programs::ProcessObserver {
   void note_caller(Entry& entry, uint32_t thread);
   void identify_child(const Owner& parent, uint32_t thread);
   void answer_when_settled(AddressSpaceId id, Bell bell);
-  void publish(Entry& entry, bool ended = false);
-  void remove_if_dead(AddressSpaceId id);
+  void publish(Entry& entry, Ending ended = Ending::None);
+  void remove_if_dead(AddressSpaceId id, Ending how = Ending::Seen);
+  void leave(programs::ProcessId process, Ending how);
+  void detach_all(Entry& entry, Ending how);
+  void save_for_exits();
 
   Wiring& wiring_;
   Segments& segments_;
@@ -125,8 +132,12 @@ class Spaces final : public programs::ProcessObserver {
   Time turn_;        // the last in which events were read,
   Time turn_began_;  // and when that began
   std::vector<AddressSpaceId> unrecounted_;
+  absl::flat_hash_map<sysv::KeySpaceId, std::vector<programs::ExitHold>>
+      exiting_;  // their release is yet to begin
+  std::vector<programs::ExitHold> saved_;
   absl::node_hash_map<AddressSpaceId, Entry> entries_;
   absl::flat_hash_map<programs::ProcessId, AddressSpaceId> by_process_;
+  absl::flat_hash_set<programs::ProcessId> owners_;  // processes whose writes may be unsaved
   absl::flat_hash_map<uint32_t, size_t> per_user_;
   std::vector<AddressSpaceId> orphaned_;      // since the last poll, their processes have left them alive
   absl::flat_hash_set<AddressSpaceId> late_;  // their events are left unread, since none could be answered

@@ -63,28 +63,47 @@ const absl::flat_hash_set<Space*>& Segments::users(pages::SegmentId segment) con
   return use == uses_.end() ? nobody : use->second.users;
 }
 
-void Segments::count(int32_t shmid, int32_t change, int32_t pid, bool ended) {
+void Segments::count(int32_t shmid, int32_t change, int32_t pid, Ending ended,
+                     const programs::ExitHold& hold) {
   send_sum(shmid);
-  wiring_.caller->call({.pid = pid}, sysv::CountMappings{shmid, change, 0, ended}, *this);
+  const sysv::CallId call = wiring_.caller->call(
+      {.pid = pid}, sysv::CountMappings{shmid, change, 0, ended != Ending::None, ended != Ending::Seen},
+      *this);
+  counting_.emplace(call, Counting{change < 0 ? pid : 0, {hold}});
 }
 
 // The sign says which of the segment's times is set.
-void Segments::add_to_sum(int32_t shmid, int32_t change, int32_t pid, bool ended) {
+void Segments::add_to_sum(int32_t shmid, int32_t change, int32_t pid, Ending ended,
+                          const programs::ExitHold& hold) {
   const auto earlier = sums_.find(shmid);
   if (earlier != sums_.end() &&
       (earlier->second.ended != ended || (earlier->second.change > 0) != (change > 0)))
     send_sum(shmid);
   Sum& sum = sums_[shmid];
-  sum = {sum.change + change, pid, ended};
+  sum = {sum.change + change, pid, ended, std::move(sum.holds)};
+  sum.holds.push_back(hold);
 }
 
 void Segments::send_sum(int32_t shmid) {
-  if (const auto sum = sums_.extract(shmid))
-    count(shmid, sum.mapped().change, sum.mapped().pid, sum.mapped().ended);
+  if (const auto sum = sums_.extract(shmid)) send(shmid, std::move(sum.mapped()));
 }
 
 void Segments::send_sums() {
-  for (const auto& [shmid, sum] : std::exchange(sums_, {})) count(shmid, sum.change, sum.pid, sum.ended);
+  for (auto& [shmid, sum] : std::exchange(sums_, {})) send(shmid, std::move(sum));
+}
+
+void Segments::send(int32_t shmid, Sum sum) {
+  count(shmid, sum.change, sum.pid, sum.ended, std::make_shared<decltype(sum.holds)>(std::move(sum.holds)));
+}
+
+void Segments::when_detached(int32_t pid, std::function<void()> done) {
+  send_sums();
+  const std::shared_ptr<void> wait(nullptr, [this, done = std::move(done)](void*) {
+    if (wiring_.server != nullptr) done();
+  });
+  for (auto& [call, counting] : counting_) {
+    if (counting.detacher == pid) counting.holds.push_back(wait);
+  }
 }
 
 void Segments::take_back(int32_t shmid, sysv::CallId attach) {
@@ -106,6 +125,7 @@ bool Segments::detach_unused() {
 void Segments::end() {
   uses_.clear();
   sums_.clear();
+  counting_.clear();
   maybe_unused_.clear();
 }
 

@@ -12,6 +12,9 @@
 
 namespace keyspan::pager {
 
+// Whether mappings went by an exit or exec, and if so whether anybody could have seen that yet.
+enum class Ending : uint8_t { None, Unseen, Seen };
+
 // The segments that this node has pages of, who uses each, and what their homes have been told about that.
 class Segments final : private sysv::Waiter {
  public:
@@ -32,15 +35,20 @@ class Segments final : private sysv::Waiter {
   // Differs each time the segment is attached to the cache, which forgets waiting faults in between.
   uint64_t attachment(pages::SegmentId segment) const { return uses_.at(segment).attachment; }
 
-  // Tells a segment's home that process `pid` has made or removed mappings.
-  void count(int32_t shmid, int32_t change, int32_t pid, bool ended = false);
+  // Tells a segment's home that process `pid` has made or removed mappings. Keeps `hold` until it has
+  // answered.
+  void count(int32_t shmid, int32_t change, int32_t pid, Ending ended = Ending::None,
+             const programs::ExitHold& hold = {});
 
   // The same, but summed with others of its kind until send_sums(). Each count is a replicated call, and many
   // processes with thousands of segments may fork or end together.
-  void add_to_sum(int32_t shmid, int32_t change, int32_t pid, bool ended);
+  void add_to_sum(int32_t shmid, int32_t change, int32_t pid, Ending ended, const programs::ExitHold& hold);
   void send_sums();
 
-  // Tells it that a shmat, which it has counted, has failed.
+  // Calls `done` once the homes have answered for the process's detaches so far.
+  void when_detached(int32_t pid, std::function<void()> done);
+
+  // Tells a home that a shmat, which it has counted, has failed.
   void take_back(int32_t shmid, sysv::CallId attach);
 
   SegmentFile& file(pages::SegmentId segment) { return files_.at(segment); }
@@ -74,11 +82,18 @@ class Segments final : private sysv::Waiter {
   struct Sum {
     int32_t change = 0;
     int32_t pid = 0;  // the last
-    bool ended = false;
+    Ending ended = Ending::None;
+    std::vector<programs::ExitHold> holds;
+  };
+
+  struct Counting {
+    int32_t detacher = 0;  // a pid, unless it adds mappings
+    std::vector<std::shared_ptr<void>> holds;
   };
 
   void send_sum(int32_t shmid);
-  void on_result(sysv::CallId, sysv::Result) override {}
+  void send(int32_t shmid, Sum sum);
+  void on_result(sysv::CallId call, sysv::Result) override { counting_.extract(call); }
   bool can_claim(sysv::CallId) override { return false; }
 
   Wiring& wiring_;
@@ -91,6 +106,7 @@ class Segments final : private sysv::Waiter {
   absl::flat_hash_map<pages::SegmentId, Use> uses_;                      // those attached to the cache
   std::vector<pages::SegmentId> maybe_unused_;
   absl::flat_hash_map<int32_t, Sum> sums_;  // by shmid
+  absl::flat_hash_map<sysv::CallId, Counting> counting_;
   uint64_t attachments_ = 0;
 };
 

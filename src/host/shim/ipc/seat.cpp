@@ -54,6 +54,7 @@ void sweep(Seats& seats, uint32_t count) {
     const auto ended = [&] { return raw(SYS_tkill, tid, 0) == -ESRCH; };
     if (tid <= 0 || !ended() || !seat.tid.compare_exchange_strong(tid, -1)) continue;
     unmap(seat);
+    seat.exit_word.unmap();
     seat.tid.store(0);
   }
 }
@@ -124,9 +125,9 @@ bool ask_for_slot(Seat& seat, const programs::Hello& hello, Need need) {
     return false;
   }
   programs::Welcome welcome;
-  int memfd = -1;
+  int descriptors[2];
   send_packet(socket, &hello, sizeof(hello));  // a refusal may be waiting even if this fails
-  const long size = receive_packet(socket, &welcome, sizeof(welcome), {&memfd, 1});
+  const long size = receive_packet(socket, &welcome, sizeof(welcome), descriptors);
   raw(SYS_close, socket);
   seat.was_turned_away = size == sizeof(welcome) && welcome.error != 0 && welcome.error != ENOMEM;
   if (!essential && (size != sizeof(welcome) || welcome.error != 0)) return false;
@@ -140,13 +141,13 @@ bool ask_for_slot(Seat& seat, const programs::Hello& hello, Need need) {
   seat.limits = welcome.limits;
   seat.first_pid = welcome.first_pid;
   seat.pid_count = welcome.pid_count;
-  seat.exit_semaphore = welcome.exit_semaphore;
-  seat.slot = map_slot(memfd, sizeof(Slot) + welcome.limits.capacity);
+  seat.slot = map_slot(descriptors[0], sizeof(Slot) + welcome.limits.capacity);
+  seat.exit_word.arm(descriptors[1]);
   if (seat.slot == nullptr) {
     if (essential) warn(kShortage);
     return false;
   }
-  arm_exit_bell(seat);
+  make_undo_list();
   return true;
 }
 
@@ -220,11 +221,10 @@ bool is_enrolled() {
                      [&](const Seat& seat) { return seat.pid == pid; });
 }
 
-void arm_exit_bell(const Seat& seat) {
-  constexpr short kUndo = SEM_UNDO | IPC_NOWAIT;
-  const sembuf ops[] = {
-      {0, 1, 0}, {0, -1, kUndo}, {seat.exit_semaphore, 1, 0}, {seat.exit_semaphore, -1, kUndo}};
-  marked(SYS_semop, programs::kExitBellId, ops, seat.exit_semaphore == 0 ? 2 : 4);
+// The call fails, but only after the kernel has made the list.
+void make_undo_list() {
+  const sembuf op{0, 1, SEM_UNDO};
+  marked(SYS_semop, INT32_MAX, &op, 1);
 }
 
 long enroll() {

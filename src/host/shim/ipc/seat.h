@@ -3,6 +3,7 @@
 // Each calling thread's slot. Use these, except own_seat, only while signals are blocked.
 
 #include "abi/slot.h"
+#include "shim/process/exit_word.h"
 
 namespace keyspan::shim {
 
@@ -13,7 +14,7 @@ struct Seat {
   programs::CallLimits limits;
   uint32_t first_pid;  // the node's range
   uint32_t pid_count;
-  uint16_t exit_semaphore;
+  ExitWord exit_word;
   bool was_turned_away;  // when it last asked for a slot, and not for a shortage
   programs::Ticket last_ticket;
   int32_t last_set;        // that a semget has given
@@ -57,8 +58,8 @@ class Announcement {
 // Whether any thread of this process has a seat.
 bool is_enrolled();
 
-// Has the kernel tell the agent when the calling thread's undo list ends. See programs/exit_bell.h.
-void arm_exit_bell(const Seat& seat);
+// Gives the calling thread a real undo list, so that the agent can tell by kcmp who shares it.
+void make_undo_list();
 
 // As in programs::Hello.
 uint64_t own_image();

@@ -1,6 +1,5 @@
-// The end of a pipe tells its reader that the writer may have ended, and a state in /proc may need review.
+// A state that is read from /proc may need review.
 
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include "shim/proc/states.h"
@@ -23,16 +22,10 @@ KS_NEXT(fdopen, FILE*(int, const char*))
 
 __attribute__((constructor)) void start() { look_for_held_copies(); }
 
-bool is_pipe(int fd) {
-  struct stat status{};
-  return raw(SYS_fstat, fd, &status) == 0 && (S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode));
-}
-
 }  // namespace
 
 KS_EXPORT ssize_t read(int fd, void* buffer, size_t size) {
   const ssize_t count = next_read.get()(fd, buffer, size);
-  if (count == 0 && size != 0 && is_pipe(fd)) settle();
   if (count <= 0) return count;
   return to_libc(review_read(fd, std::span(static_cast<char*>(buffer), size), count, Reading::AtPosition));
 }

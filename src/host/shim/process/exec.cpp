@@ -190,12 +190,9 @@ KS_EXEC_LIST(execl, execute_path, false)
 KS_EXEC_LIST(execle, execute_path, true)
 KS_EXEC_LIST(execlp, search_and_execute, false)
 
-// It returns only once the homes know what became of the child; see wait.cpp.
 KS_REPLACE_FOR_LIBC(int, system, "2.2.5", const char* command) {
   judge_standard_error();
-  const int status = with_shim_exported(command, next_system.get());
-  settle();
-  return status;
+  return with_shim_exported(command, next_system.get());
 }
 
 KS_EXPORT FILE* popen(const char* command, const char* mode) {

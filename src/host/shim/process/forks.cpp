@@ -8,11 +8,14 @@
 
 #include <cstdarg>
 
+#include "shim/ipc/seat.h"
 #include "shim/memory/segment_door.h"
 #include "shim/process/process.h"
 #include "shim/runtime/agent.h"
+#include "shim/runtime/bad_pointers.h"
 #include "shim/runtime/next.h"
 #include "shim/runtime/own_memory.h"
+#include "shim/signals/signals_blocked.h"
 
 namespace keyspan::shim {
 namespace {
@@ -23,8 +26,16 @@ KS_NEXT(pthread_create, int(pthread_t*, const pthread_attr_t*, void* (*)(void*),
 KS_NEXT(_Fork, pid_t())
 KS_NEXT(clone, int(Body*, void*, int, void*, ...))
 
+// With a seat comes an exit word, at which its detaches can wait.
+void start_forked_child() {
+  note_fork(0);
+  if (!is_guarded() || may_have_own_filter()) return;
+  const SignalsBlocked blocked;
+  take_seat(Need::Optional);
+}
+
 __attribute__((constructor)) void watch_forks() {
-  pthread_atfork(nullptr, [] { ring(pager::Bell::Forked); }, [] { note_fork(0); });
+  pthread_atfork(nullptr, [] { ring(pager::Bell::Forked); }, start_forked_child);
 }
 
 struct Start {

@@ -198,7 +198,7 @@ long unshare_from_others(int flags) {
     tell_agent({.op = Op::Unshare});
     const SignalsBlocked blocked;
     Seat* seat = take_seat(Need::Optional);
-    if (seat != nullptr) arm_exit_bell(*seat);
+    make_undo_list();
     // The agent must look at the thread again, and will refuse it.
     if (seat != nullptr && (flags & CLONE_NEWIPC) != 0) seat->slot->closed.store(1);
   }
@@ -220,22 +220,6 @@ uint64_t clone_flags(const programs::SystemCall& call) {
 
 void announce_clone(unsigned long flags) {
   if ((flags & (CLONE_SYSVSEM | CLONE_THREAD)) == CLONE_SYSVSEM) tell_agent({.op = Op::Clone});
-}
-
-void settle(pid_t child, bool stopped) {
-  if (!stopped) tell_agent({.op = Op::Reaped, .id = child});
-}
-
-void settle_wait(const programs::SystemCall& call, long result) {
-  if (call.number == SYS_wait4 && result > 0) {
-    int status = 0;
-    OwnMemory().read(call.arguments[1], &status, sizeof(status));
-    settle(result, WIFSTOPPED(status));
-  } else if (call.number == SYS_waitid && result == 0) {
-    siginfo_t info{};
-    OwnMemory().read(call.arguments[2], &info, sizeof(info));
-    settle(info.si_pid, info.si_code == CLD_STOPPED);
-  }
 }
 
 KS_REPLACE_FOR_LIBC(int, kill, "2.2.5", pid_t pid, int signal) { return to_libc(send_signal(pid, signal)); }

@@ -60,12 +60,6 @@ uint64_t clone_flags(const programs::SystemCall& call);
 // Call with a clone's flags before it, and again in the parent after it.
 void announce_clone(unsigned long flags);
 
-// For a process that has seen another end, or its child stop: returns once the homes know of it too.
-void settle(pid_t child = 0, bool stopped = false);
-
-// The same, after a wait4 or a waitid.
-void settle_wait(const programs::SystemCall& call, long result);
-
 // execveat, which keeps the shim loaded.
 long execute(int folder, const char* path, char* const arguments[], char* const environment[], int flags);
 

@@ -62,7 +62,6 @@ T* pointer(long word) {
     case SYS_waitid: {
       const programs::SystemCall wait = wait_for_kernel(call);
       result = raw(call.number, wait.arguments[0], wait.arguments[1], c, d, e);
-      settle_wait(call, result);
       return true;
     }
     case SYS_prctl:

@@ -117,9 +117,6 @@ std::optional<long> before(Visit& visit) {
 
 void after(const SystemCall& call, long result) {
   switch (call.number) {
-    case SYS_wait4:
-    case SYS_waitid:
-      return settle_wait(call, result);
     case SYS_execve:
     case SYS_execveat:
       return announce_exec(false);
@@ -135,8 +132,8 @@ void after(const SystemCall& call, long result) {
       if ((flags & CLONE_VM) == 0) note_fork(result);
       return;
     }
-    default:  // a read that found the end of a pipe
-      return settle();
+    default:
+      return;
   }
 }
 

@@ -1,0 +1,49 @@
+# Holding a process in its exit
+
+## Problem
+On Linux a process's undo and detaches happen before anyone can see it end. Here the news could travel first, by a pipe, a lock or a socket.
+So [two ends](../bugs/two-ends-order.md) could be applied in the wrong order, and an undo could announce pages that a crash then lost.
+
+The rule now is that nobody sees a process end until its pages are saved, and then its undo and detaches are committed.
+
+## Two holds
+| Hold | Where the kernel waits | Needs | Holds others |
+|---|---|---|---|
+| the *exit word* | reading a word of the thread's robust list, on an unread FUSE page | the shim has armed a thread that still lives | no |
+| the *gate* | writing the process's accounting record to a FUSE file | nothing | every later exit on the node |
+
+Both come before any file closes, so both are exact. A process waits at its word if it has one, and then passes the gate at once.
+The word is also read at an `exec`'s point of no return, which holds that until its detaches are committed.
+
+Init and the anchor moved to the outer pid namespace, because a namespace's first process writes its own record before it kills the rest. The reaper took init's place inside.
+A process inside must not share the agent's descriptors, or it would keep `/dev/fuse` open while it waits on it. So signal relays start from a thread with an empty table.
+The agent used to translate thread ids by waiting for a process inside, which would now wait for the agent. A BPF program does that instead.
+
+## What failed
+The plan was the gate alone, with some way to set a long wait aside.
+
+| Way | Result |
+|---|---|
+| Let the record go on to an enclosing namespace that has a file just for it, and then change that namespace's file | Built. The change takes effect before `acct` waits for the old file, as hoped. But it waits under a lock of the whole machine, so the second such exit hung, and agents of other clusters hung as they started. |
+| After a time, let it go on to a descriptor's flush | Not built. In the probes a POSIX lock came free early in 7,000 ends of 7,000, and a pipe with a second writer in 3,358. `pidfd_getfd` on an exiting process gives ESRCH, so the agent cannot keep its files open. |
+| A flush as the hold for `exec` | Not built. By our memory of the source it runs under the lock that opening `/proc/PID/pagemap` takes, so the agent could wait for itself. |
+
+## When the agent fails
+- **Dead:** init kills the programs, and keeps the descriptors until the lease and its margin have ended. Closing them lets every held thread go. If init is killed too, they go at once.
+- **Hung:** its watchdog ends it after ten leases.
+- **Stopped:** the warden sends it SIGCONT after ten leases, if a program is dying. Killing it was rejected, since it may have unsaved pages or a shard's last copy.
+
+## What the hold made possible
+- A held end is in nobody's way, so it stays out of the end barrier. A death in a call to a silent home no longer holds up its neighbours' calls.
+- [Last detaches can wait](../bugs/torn-info.md) for a count of segments.
+- The exit bell is gone, and with it the one real semaphore set, which any user could disturb.
+
+## Tests
+`tests/clients/test_exits.py`, `test_bystanders.py`, and `test_a_dead_agents_programs_are_not_seen_to_end_before_its_lease`.
+
+## What is left
+- **bare-exit-holds-others.** A process with no word waits at the gate. That is one that has made no call since its `exec`, a static program's child that has made none, one whose calling threads have all ended,
+  and one that has called `mlockall`, has its own seccomp filter, or has a robust list that is not glibc's.
+- In the probes, Linux 6.12 and earlier dropped the record of a last thread that was killed just as it began to exit by itself. If no other thread has a word, that end is not held, and the agent hears of it from the pidfd.
+- An `exec` from a thread with no word is not held. The homes' [inquiries](ordering-ends.md) still cover it.
+- A child in a pid namespace of its own is never identified. Its exit waits for its saves and detaches, but the detaches do not wait for the saves.

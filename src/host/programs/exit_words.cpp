@@ -1,0 +1,74 @@
+#include "programs/exit_words.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <array>
+
+namespace keyspan::programs {
+namespace {
+
+constexpr char kName[] = "keyspan-exit";
+constexpr uint32_t kPageSize = 4096;
+
+// Nothing tells of other threads' ends. Most take microseconds, but one in a call can take as long as a cut.
+constexpr Duration kShortestWait = 100us;
+constexpr Duration kLongestWait = 100ms;
+
+}  // namespace
+
+ExitWords::ExitWords(os::EventLoop& loop, Lives& lives)
+    : Mount(loop),
+      File(*this, kName, FOPEN_NOFLUSH),
+      loop_(loop),
+      lives_(lives),
+      opened_(open(kName, O_RDONLY)) {}
+
+void ExitWords::on_read(fuse::Request request, uint64_t, uint32_t size) {
+  if (size != kPageSize) return fail(request.id, EINVAL);
+  const std::optional<proc::Status> status = proc::status(request.thread);
+  const Process* process = status ? lives_.find_by_pid(status->pid) : nullptr;
+  if (has_let_go_ || process == nullptr || process->host_pid != status->host_pid || holds(process->pid))
+    return answer(request);
+  held_[process->pid] = {request, process->host_pid, loop_.turn_time()};
+  look_at(process->pid, loop_.turn_time());
+}
+
+void ExitWords::look_at(int32_t pid, Time now) {
+  Held& held = held_.at(pid);
+  const proc::Departure departure = proc::departure_of(held.host_pid, held.request.thread);
+  if (departure == proc::Departure::None) return release(pid);
+  if (departure == proc::Departure::Unclear) {
+    next_look_ = std::min(next_look_, now + std::clamp((now - held.since) / 4, kShortestWait, kLongestWait));
+    return;
+  }
+  held.has_begun = true;
+  lives_.hold_departure(pid, departure, [this, pid] { release(pid); });
+}
+
+void ExitWords::poll(Time now) {
+  if (now < next_look_) return;
+  next_look_ = kNever;
+  std::vector<int32_t> unclear;
+  for (const auto& [pid, held] : held_) {
+    if (!held.has_begun) unclear.push_back(pid);
+  }
+  for (const int32_t pid : unclear) look_at(pid, now);
+}
+
+void ExitWords::release(int32_t pid) {
+  if (const auto held = held_.extract(pid)) answer(held.mapped().request);
+}
+
+void ExitWords::let_go() {
+  has_let_go_ = true;
+  for (const auto& [pid, held] : std::exchange(held_, {})) answer(held.request);
+}
+
+// A short answer would mean the file's end.
+void ExitWords::answer(fuse::Request request) {
+  static constexpr std::array<std::byte, kPageSize> kZeros{};
+  answer_read(request.id, kZeros);
+}
+
+}  // namespace keyspan::programs

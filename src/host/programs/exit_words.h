@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "fuse/mount.h"
+#include "programs/lives.h"
+
+namespace keyspan::programs {
+
+// Holds a process at the start of its exit or exec, where it keeps no other process waiting.
+//
+// The shim puts a word on each calling thread's robust list, which lies on an unread page of this file; see
+// shim/process/exit_word.h. The kernel reads it as the thread gives up its memory. One held thread is enough
+// to keep its process's files open and its parent waiting.
+class ExitWords final : fuse::Mount, fuse::File {
+ public:
+  // Throws std::system_error.
+  ExitWords(os::EventLoop& loop, Lives& lives);
+
+  int descriptor() const { return opened_.get(); }  // for programs to map
+  bool holds(int32_t pid) const { return held_.contains(pid); }
+
+  void poll(Time now);
+  Time next_look() const { return next_look_; }
+
+  // Holds nobody from now on.
+  void let_go();
+  bool has_let_go() const { return has_let_go_; }
+
+ private:
+  struct Held {
+    fuse::Request request;
+    pid_t host_pid = 0;
+    Time since;
+    bool has_begun = false;  // until then it waits for its process's other threads
+  };
+
+  void on_read(fuse::Request request, uint64_t offset, uint32_t size) override;
+  void look_at(int32_t pid, Time now);
+  void release(int32_t pid);
+  void answer(fuse::Request request);
+
+  os::EventLoop& loop_;
+  Lives& lives_;
+  const os::Fd opened_;
+  absl::btree_map<int32_t, Held> held_;
+  Time next_look_ = kNever;
+  bool has_let_go_ = false;
+};
+
+}  // namespace keyspan::programs

@@ -1,0 +1,25 @@
+#pragma once
+
+// An entry of a thread's robust list whose word lies on an unread page of the agent's file. So the thread's
+// exit or exec waits for the agent; see programs/exit_words.h. A thread can do without one.
+
+#include <cstdint>
+
+namespace keyspan::shim {
+
+// All zeros is none.
+class ExitWord {
+ public:
+  // Gives the calling thread one, unless it has this already. Closes `file`, which may be negative.
+  void arm(int file);
+
+  // Once its thread has ended.
+  void unmap();
+
+ private:
+  void link(int file);
+
+  uintptr_t pages_;  // the file's, and then one for the entry
+};
+
+}  // namespace keyspan::shim

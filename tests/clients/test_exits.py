@@ -1,0 +1,169 @@
+"""Nobody sees a process end until its pages are saved, and its undo and detaches are committed."""
+
+import fcntl
+import os
+import signal
+
+import pytest
+from localcluster import LocalCluster, eventually
+from test_ends import HOLD, VICTIM, WHY_IT_WAITS, Puppet, World, world  # noqa: F401 (a fixture)
+
+SET = "libc.semget({key}, 1, 0o1600)"
+PAGES = 200
+HABITS = {
+    "closes descriptors": "os.closerange(link.fileno() + 2, 1 << 20)",
+    "has threads": "[in_thread(lambda: (semctl(0, GETVAL), time.sleep(600))) for _ in range(4)]",
+    "locks its memory": "libc.mlockall(1)",
+}
+
+
+@pytest.fixture(scope="module")
+def machines(tmp_path_factory):
+    config = tmp_path_factory.mktemp("machines") / "config.toml"
+    config.write_text("lease_ms = 60000\n")
+    with LocalCluster(4, ["--config", config]) as made:
+        yield made
+
+
+@pytest.fixture(autouse=True)
+def healed(machines):
+    yield
+    machines.drill("heal")
+
+
+@pytest.mark.parametrize("owes", ["an undo", "a detach"])
+@pytest.mark.parametrize("habit", HABITS.values(), ids=HABITS)
+def test_no_route_shows_an_end_during_a_cut(world, owes, habit, tmp_path):
+    victim, neighbour = world.victim, world.spawn(VICTIM)
+    if owes == "an undo":
+        id = world.set(1)
+        use, look, after = f"semop({id}, {HOLD})", f"semctl({id}, GETVAL)", 1
+    else:
+        id = world.segment()
+        use, look, after = f"shmat({id})", f"nattch({id})", 0
+    lock = (tmp_path / "lock").open("w")
+    victim(f"__import__('fcntl').lockf(os.open({lock.name!r}, os.O_RDONLY), {fcntl.LOCK_SH})")
+    assert victim(use) == 0
+    victim(habit)
+    world.machines.drill("cut", VICTIM)
+    victim.kill_unseen()
+    assert not victim.is_seen_to_end(0.2)
+    assert neighbour(f"libc.kill({victim.pid}, 0)") == 0
+    with pytest.raises(BlockingIOError):
+        fcntl.lockf(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    world.machines.drill("heal")
+    assert (victim.result(), world.observer(look)) == ("ended", after)
+
+
+def test_held_exits_hold_no_other_and_say_why(world):
+    id, holders = world.set(0), [world.spawn(VICTIM) for _ in range(5)]
+    assert [holder(f"semop({id}, (0, 1, UNDO))") for holder in holders] == [0] * 5
+    world.machines.drill("cut", VICTIM)
+    world.victim.begin("os.system('for i in $(seq 100); do /bin/true & done; wait; unshare --pid --fork true')")
+    for holder in holders:
+        holder.kill_unseen()
+    assert world.victim.result() == 0
+    eventually(lambda: all(WHY_IT_WAITS in holder.errors.read_text() for holder in holders))
+    assert world.victim("os.system('true')") == 0
+    assert not any(holder.is_seen_to_end() for holder in holders)
+    world.machines.drill("heal")
+    assert [holder.result() for holder in holders] == ["ended"] * 5
+    assert world.observer(f"semctl({id}, GETVAL)") == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: bare-exit-holds-others")
+def test_a_held_exit_holds_no_other_after_mlockall(world):
+    id, neighbour = world.set(1), world.spawn(VICTIM)
+    assert world.victim(f"semop({id}, {HOLD}), libc.mlockall(1)") == (0, 0)
+    world.machines.drill("cut", VICTIM)
+    world.victim.kill_unseen()
+    eventually(lambda: WHY_IT_WAITS in world.victim.errors.read_text())
+    neighbour.signal(signal.SIGKILL)
+    assert neighbour.is_seen_to_end(1)
+
+
+def test_an_exec_is_not_seen_before_its_detach(world):
+    id, neighbour = world.segment(), world.spawn(VICTIM)
+    assert world.victim(f"shmat({id})") == 0
+    world.machines.drill("cut", VICTIM)
+    world.victim.begin("os.execv('/bin/sleep', ['sleep', '600'])")
+    assert not world.victim.is_seen_to_end(0.5)
+    assert neighbour("os.system('true')") == 0
+    world.machines.drill("heal")
+    assert (world.victim.result(), world.observer(f"nattch({id})")) == ("ended", 0)
+
+
+def test_two_ends_on_two_nodes_keep_their_order(world):
+    """If the giver's undo came first it would be clamped, and the value would end at 1."""
+    id, giver = world.set(0), world.spawn(1)
+    assert giver(f"semop({id}, (0, 1, UNDO))") == 0
+    assert world.victim(f"semop({id}, {HOLD})") == 0
+    with world.slow(seconds=1):
+        world.victim.kill()
+        giver.kill()
+    assert world.observer(f"semctl({id}, GETVAL)") == 0
+
+
+def test_an_undo_at_a_silent_home_holds_up_no_other_set(tmp_path):
+    (tmp_path / "config.toml").write_text("lease_ms = 60000\n")
+    with LocalCluster(4, ["--config", tmp_path / "config.toml"]) as cluster:
+        world = World(cluster, tmp_path)
+        lock, far = (world.make(SET, apart) for apart in [(2, 3), (0, 1)])
+        holder, neighbour = world.spawn(1), world.spawn(1)
+        holder(f"semop({lock}, (0, 1, UNDO))")
+        holder(f"semop({far}, (0, 1, UNDO))")
+        cluster.drill("cut", "2,3")
+        holder.kill_unseen()
+        assert neighbour(f"semop({lock}, (0, 0, 0)), os.system('true')") == (0, 0)
+        assert not holder.is_seen_to_end()
+        cluster.drill("heal")
+        assert (holder.result(), neighbour(f"semctl({far}, GETVAL)")) == ("ended", 0)
+
+
+@pytest.mark.parametrize("news", ["undo", "detach", "end"])
+def test_an_exit_announces_no_unsaved_page(world, news):
+    """Pages that keep changing are saved only by a release. The return of `keyspan run` is one, so it is stopped."""
+    saved = lambda: world.machines.ask_agent(VICTIM, "activity")["counters"]["pages_saved"]  # noqa: E731
+    lock, segment = world.set(1), world.make(f"libc.shmget({{key}}, {PAGES * 4096}, 0o1600)")
+    victim, writer = world.victim, world.spawn(VICTIM)
+    assert victim(f"semop({lock}, {HOLD})" if news == "undo" else f"shmat({segment})") == 0
+    fill = f"ctypes.memset({writer(f'libc.shmat({segment}, None, 0)')}, os.urandom(1)[0], {PAGES * 4096})"
+    writer(f"{fill}, in_thread(lambda: all({fill} for _ in iter(lambda: time.sleep(0.001), 0)))")
+    before = saved()
+    victim.runner.send_signal(signal.SIGSTOP)
+    victim.signal(signal.SIGKILL)
+    if news == "undo":
+        assert world.observer(f"semop({lock}, (0, -1, 0))") == 0
+    elif news == "detach":
+        eventually(lambda: world.observer(f"nattch({segment})") == 1)
+    else:
+        assert victim.result() == "ended"
+    after = saved()
+    victim.runner.send_signal(signal.SIGCONT)
+    assert after >= before + PAGES
+
+
+def test_a_program_cannot_turn_off_the_accounting_that_holds_exits(world):
+    assert world.victim("outcome(libc.acct(None))") == "EPERM"
+
+
+def test_a_dead_agents_programs_end_with_their_undo_and_none_is_stuck(tmp_path):
+    with LocalCluster(4) as cluster:
+        world = World(cluster, tmp_path)
+        id = world.set(1)
+        assert world.victim(f"semop({id}, {HOLD})") == 0
+        world.spawn(1).begin(f"any(libc.kill({world.victim.pid}, {int(signal.SIGWINCH)}) for _ in iter(int, 1))")
+        agent = cluster.status()["local"][VICTIM]["agent_pid"]
+        os.kill(agent, signal.SIGKILL)
+        assert world.victim.result() == "ended"
+        assert world.observer(f"semop({id}, (0, -1, NOWAIT))") == 0
+        assert world.victim.runner.wait(60) == -signal.SIGKILL
+
+
+def test_a_stopped_agent_does_not_keep_a_killed_program_for_good(tmp_path):
+    (tmp_path / "config.toml").write_text("lease_ms = 2000\n")
+    with LocalCluster(1, ["--config", tmp_path / "config.toml"]) as cluster:
+        victim, other = (Puppet(cluster, 0, tmp_path) for _ in range(2))
+        cluster.drill("pause", 0)
+        victim.kill()
+        assert other("1") == 1
