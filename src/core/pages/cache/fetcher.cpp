@@ -343,6 +343,7 @@ void Fetcher::tick() {
 
 void Fetcher::forget_segment(SegmentId segment) {
   sharing_.forget(segment);
+  requests_.forget(segment);
   lost_waits_.forget(segment);
   random_reads_.forget(segment);
 }

@@ -82,6 +82,10 @@ bool Requests::has_room(Access access) const {
          (access == Access::Read || outbox_.unsaved_bytes() < options_.bytes_in_flight);
 }
 
+void Requests::forget(SegmentId segment) {
+  for (auto& [thread, asked] : writes_asked_) asked.forget(segment);
+}
+
 Footprint Requests::take_writes_asked(uint32_t thread) {
   auto asked = writes_asked_.extract(thread);
   return asked ? std::move(asked.mapped()) : Footprint();

@@ -40,6 +40,7 @@ class Requests {
 
   // What the thread has asked to write since this was last called.
   Footprint take_writes_asked(uint32_t thread);
+  void forget(SegmentId segment);
   void clear() {
     writes_asked_.clear();
     proofs_.clear();

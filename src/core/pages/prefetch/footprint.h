@@ -33,6 +33,9 @@ class Footprint {
 
   void add(const ExtentId& extent, const PageSet& pages, Access access);
   void add(SegmentId segment, PageRange range, Access access);
+  void forget(SegmentId segment) {
+    parts_.erase(parts_.lower_bound({segment, 0}), parts_.upper_bound({segment, UINT64_MAX}));
+  }
 
   Footprint& operator|=(const Footprint& other);
   Footprint operator&(const Footprint& other) const;

@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 
+#include "pages/prefetch/footprint.h"
 #include "pages/testing/test_cluster.h"
 
 namespace keyspan::pages {
@@ -106,6 +107,29 @@ TEST(StrictSaves, BlankAndProvenRunsStillComeAhead) {
     cluster.nodes[0].memory.bound_to_write = {0, kPages};
   }
   EXPECT_LT(cluster.nodes[0].cache.stats().misses, 80);
+}
+
+TEST(StrictSaves, AThreadThatLivesOnKeepsNothingOfItsRemovedSegments) {
+  constexpr PageIndex kExtents = 64;
+  constexpr size_t kSegments = 100;
+  TestCluster cluster(1);
+  Cache& cache = cluster.nodes[0].cache;
+  const auto use_segments = [&] {
+    for (size_t i = 0; i < kSegments; ++i) {
+      const SegmentId segment = cluster.add_segment(kExtents * kExtentPages);
+      for (PageIndex extent = 0; extent < kExtents; ++extent)
+        cluster.store(0, segment, extent * kExtentPages, 1);
+      cluster.await([&](const auto& done) { cache.release(0, done); });
+      cache.on_unmapped(1, segment);
+      cache.detach(segment);
+      cluster.run_for(1s);
+      cluster.await([&](const auto& done) { cache.free_segment(cluster.segments.back(), done); });
+    }
+    return mallinfo2().uordblks;
+  };
+  use_segments();
+  const size_t before = use_segments();
+  EXPECT_LT(use_segments(), before + kSegments * kExtents * sizeof(Footprint::Part) / 2);
 }
 
 // Flushing an extent reads the clock, and waiting for one by itself takes memory.
