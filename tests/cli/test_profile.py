@@ -108,6 +108,15 @@ def test_one_shared_counter_is_not_false_sharing(site):
     assert (page["false_sharing"], page["offset"]) == (False, 0x3000)
 
 
+def test_a_process_that_only_reads_a_hot_page_is_not_called_a_writer(site):
+    for node, role in enumerate(["count", "watch", "watch"]):
+        assert read_line(site.start(ADA, node, site.bin / "counters", 9, 0, role).stdout) == "counting"
+    eventually(lambda: any(page["pinned"] for page in site.cluster.ask_agent(0, "pages")["hot"]))
+    (page,) = site.profile()["shared_pages"]
+    writes = {each["node"]: each["writes"] > 0 for each in page["accesses"]}
+    assert writes == {"node0": True, "node1": False, "node2": False}
+
+
 def test_counters_in_pages_of_their_own_hardly_wait(site):
     site.count(0x3000, 0x4000)
     report = site.profile()

@@ -131,7 +131,7 @@ class Memory {
   virtual void begin_remote_exec(const Fault& fault) = 0;
 
   // Answers Cache::exec_remotely: lets the thread go on from `registers`. Without them, nothing was done, and
-  // the thread tries its access again.
+  // the thread tries its access again. The fault's access is Write if any of the instructions stored.
   virtual void end_remote_exec(const Fault& fault, const std::optional<x86::Registers>& registers) = 0;
 
   // Takes write access to the written pages from every process. Only pages that it does not call busy are

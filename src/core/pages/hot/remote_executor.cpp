@@ -111,7 +111,8 @@ void RemoteExecutor::tick() {
 }
 
 void RemoteExecutor::on_result(const RemoteExecResult& result) {
-  const Fault fault = open_.at(result.token);
+  Fault fault = open_.at(result.token);
+  if (result.effect.stored) fault.access = Access::Write;
   const PageKey page(fault.segment, fault.page);
   if (result.registers) {
     pinned_[page] = clock_.now();

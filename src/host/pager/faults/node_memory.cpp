@@ -192,11 +192,11 @@ std::optional<programs::Wait> NodeMemory::wait_of(uint32_t id, const Thread& thr
 }
 
 // A remote execution that starts with a load often goes on to a store.
-void NodeMemory::report_wait(uint32_t id, bool remote) {
+void NodeMemory::report_wait(uint32_t id, bool stores_remotely) {
   const auto thread = threads_.find(id);
   std::optional<programs::Wait> wait = thread != threads_.end() ? wait_of(id, thread->second) : std::nullopt;
   if (!wait) return;
-  wait->may_write |= remote;
+  wait->may_write |= stores_remotely;
   wiring_.waits->on_wait_end(*wait);
 }
 

@@ -51,7 +51,7 @@ class NodeMemory final : public pages::Memory {
   void fail_for_memory(const pages::Fault& fault) override;
   void begin_remote_exec(const pages::Fault& fault) override { execs_to_start_.push_back(fault); }
   void end_remote_exec(const pages::Fault& fault, const std::optional<x86::Registers>& registers) override {
-    if (wiring_.waits != nullptr) report_wait(fault.thread, true);
+    if (wiring_.waits != nullptr) report_wait(fault.thread, fault.access == pages::Access::Write);
     execs_.finish(fault, registers);
   }
   pages::Busy secure(const pages::Leaving& leaving) override;
@@ -123,7 +123,7 @@ class NodeMemory final : public pages::Memory {
   void finish(const pages::Fault& fault, const Site& site);
   void finish_write(const pages::Fault& fault, const Site& site);
   std::optional<programs::Wait> wait_of(uint32_t id, const Thread& thread);
-  void report_wait(uint32_t id, bool remote);
+  void report_wait(uint32_t id, bool stores_remotely);
   void follow_drops();
   void start_remote_exec(pages::Fault fault);
   void on_remote_exec_end(uint32_t id, bool needs_page);
