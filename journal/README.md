@@ -188,6 +188,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md), and an accoun
 | [counters-starve-each-other](bugs/counters-starve-each-other.md) | With several creators at a limit, `semget` blocked for seconds |
 | [cpu-limit-kills-job](bugs/cpu-limit-kills-job.md) | ulimit -t killed a job whose processes were all far below it |
 | [cpu-timer-gives-eintr](bugs/cpu-timer-gives-eintr.md) | A POSIX timer of processor time ended a lone thread's sleep |
+| [crash-loses-stacked-shots](bugs/crash-loses-stacked-shots.md) | A crash in mid-update made other nodes' finished work unrecoverable |
 | [crash-undo-order](bugs/crash-undo-order.md) | A crashed machine's undo came after that of a later exit |
 | [crossed-transfers-hang](bugs/crossed-transfers-hang.md) | Static programs' direct transfers waited for each other's pages for ever |
 | [crowd-taken-for-heavy](bugs/crowd-taken-for-heavy.md) | A crowded node got no aggregators |
@@ -300,6 +301,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md), and an accoun
 | [killed-remove-is-torn](bugs/killed-remove-is-torn.md) | A process that is killed in `MADV_REMOVE` leaves some pages zeroed and some not |
 | [killed-signaller-holds-its-node](bugs/killed-signaller-holds-its-node.md) | A process that dies inside `kill` holds up its locks until the target's node answers |
 | [last-listed-stop-freezes](bugs/last-listed-stop-freezes.md) | After the last listed machine was restarted, the council waited for a forgotten one |
+| [late-clear-pages](bugs/late-clear-pages.md) | A late `clear-pages` could clear a later loss |
 | [late-control](bugs/late-control.md) | A creation, removal, setting or last pid took effect after its process's death was seen |
 | [late-hot-write](bugs/late-hot-write.md) | A write to a hot page landed after its process's death was seen |
 | [late-remove-wipes-pages](bugs/late-remove-wipes-pages.md) | A killed process's MADV_REMOVE wiped what the next holder of its lock wrote |
@@ -362,6 +364,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md), and an accoun
 | [private-table-thrashes](bugs/private-table-thrashes.md) | Random stores to a private table stay at a round trip each |
 | [privileged-programs-refused](bugs/privileged-programs-refused.md) | Privileged programs lost their real user and their capabilities |
 | [proc-descriptor-stale](bugs/proc-descriptor-stale.md) | An open /proc/PID of another node said "alive" for ever |
+| [profile-calls-reader-a-writer](bugs/profile-calls-reader-a-writer.md) | `keyspan profile` said that a reader updates a hot page |
 | [prolog-lost-at-expulsion](bugs/prolog-lost-at-expulsion.md) | A prolog that began early in a cut left its job with no space |
 | [prolog-misses-joining-node](bugs/prolog-misses-joining-node.md) | Slurm's prolog gave up on a node that was joining or frozen |
 | [rack-return-sigbus](bugs/rack-return-sigbus.md) | A rack's return killed a job on the other rack with SIGBUS |
@@ -512,4 +515,5 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md), and an accoun
 | [wide-read-of-proc-crashes](bugs/wide-read-of-proc-crashes.md) | `fgetws` on /proc/PID/status crashed |
 | [wide-undo-hangs-cluster](bugs/wide-undo-hangs-cluster.md) | Wide `SEM_UNDO` calls beside other holders stalled the agents |
 | [worker-steals-mains-signal](bugs/worker-steals-mains-signal.md) | A thread in a System V call takes a signal that is due in the first thread |
+| [written-segments-leak](bugs/written-segments-leak.md) | An agent grew with every segment that a living thread had written |
 | [zeros-after-kill](bugs/zeros-after-kill.md) | Programs read zeros when the agent, the warden and the anchor were killed together |

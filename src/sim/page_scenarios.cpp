@@ -65,7 +65,8 @@ void cleared_page_is_not_handed_back(Simulation& sim) {
   s.cluster.agent(machine_of(reader))
       ->node()
       .cache()
-      .clear_lost(segment.id, [&](const pages::Report& report) { cleared = report.lost_pages; });
+      .recover(segment.id, pages::Remedy::Zeros,
+               [&](const pages::Report& report) { cleared = report.lost_pages; });
   s.await([&] { return cleared.has_value(); });
   s.expect(cleared == 1);
   heal();

@@ -1,6 +1,7 @@
 """Waiting for lost pages, clearing them, and dumping a segment."""
 
 import os
+import re
 import signal
 import struct
 import time
@@ -29,6 +30,11 @@ def as_nobody(cluster, *words):
     """Enters as root, since the build's keyspan-enter is not setuid, and then does what the command does there."""
     drop = ["setpriv", f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups"]
     return cluster.run(1, [*drop, *words], check=False)
+
+
+def named_pages(text):
+    assert "may not match the rest" in text
+    return [page for first, last in re.findall(r"pages (\d+) to (\d+)", text) for page in range(int(first), int(last) + 1)]
 
 
 def test_an_access_waits_out_a_cut(cluster):
@@ -68,7 +74,7 @@ def test_cleared_pages_are_zeros_even_after_their_holder_returns(waiting):
 def test_clearing_and_dumping_need_the_callers_own_permission(waiting):
     reader = lose_page_1(waiting, "crash")
     private = waiting.run(0, ["ipcmk", "-M", 100, "-p", "600"]).stdout.split()[-1]
-    for words in ["recover", "clear-pages", "--on-node", private], ["dump", "--on-node", private, "-"]:
+    for words in ["recover", "clear-pages", "--on-node", private], ["recover", "restore-pages", "--on-node", private], ["dump", "--on-node", private, "-"]:
         refused = as_nobody(waiting, BIN / "keyspan", *words)
         assert refused.returncode == 1 and "Permission denied" in refused.stderr and not refused.stdout
     assert as_nobody(waiting, BIN / "keyspan", "recover", "clear-pages", "--on-node", reader.id).returncode == 0
@@ -85,12 +91,33 @@ def test_a_dump_has_every_page_that_is_not_lost_and_replaces_no_file(waiting, tm
     assert partial.returncode == 1 and "1 lost pages" in partial.stderr
     assert (tmp_path / "partial").read_bytes() == expected
 
-    waiting.keyspan("recover", "--node", 1, "clear-pages", reader.id)
+    assert named_pages(waiting.keyspan("recover", "--node", 1, "clear-pages", reader.id).stdout) == [1]
     assert dump(reader.id, "whole").returncode == 0
     assert "File exists" in dump(reader.id, "whole").stderr
     assert (tmp_path / "whole").read_bytes() == expected
     assert "no segment has the id" in dump(reader.id + 1, "none").stderr
     assert not (tmp_path / "none").exists()
+
+
+def test_saved_copies_of_lost_pages_are_served_only_when_asked_for(waiting, tmp_path):
+    owner, writer = Puppet(waiting, 0), Puppet(waiting, 4)
+    assert owner.ask("fill", 0, 300) == 300
+    assert owner.ask("msgsnd", 0, 1) == 0
+    waiting.keyspan("dump", "--node", 2, owner.id, tmp_path / "released")
+    assert writer.ask("churn-run", 250, 10) == 10
+    waiting.drill("crash", 4)
+
+    dumped = waiting.keyspan("dump", "--node", 2, "--saved", owner.id, tmp_path / "saved")
+    lost = named_pages(dumped.stderr)
+    assert lost and set(lost) <= set(range(250, 260))
+    released, saved = ((tmp_path / name).read_bytes() for name in ("released", "saved"))
+    assert memoryview(saved).cast("i")[:: PAGE // 4] == memoryview(released).cast("i")[:: PAGE // 4]
+    assert Puppet(waiting, 2).ask("load", lost[0]) == BUS
+
+    assert named_pages(waiting.keyspan("recover", "--node", 2, "restore-pages", owner.id).stdout) == lost
+    assert [owner.ask("load", page) for page in lost] == lost
+    waiting.keyspan("dump", "--node", 1, owner.id, tmp_path / "restored")
+    assert (tmp_path / "restored").read_bytes() == saved
 
 
 def test_a_crash_at_the_end_of_a_sweep_spares_the_neighbours_slab(waiting):

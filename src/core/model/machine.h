@@ -117,6 +117,9 @@ class ShardPort {
   // Whether this node is the shard's head, so that a command takes a hop less.
   virtual bool is_headed_here(ShardId /*shard*/) const { return false; }
 
+  // Of this node's map.
+  virtual MapVersion map_version() const { return 0; }
+
   // False if an expelled origin's node is known to have lost its memory.
   virtual bool may_return(const Origin& /*expelled*/) const { return false; }
 

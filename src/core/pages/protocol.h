@@ -152,13 +152,26 @@ struct Presence {
   KS_FIELDS(extent, token, pages, alive)
 };
 
-// Zeroes the segment's lost pages, which their holder can then no longer hand back. Answered by Findings,
-// with only Report::lost_pages and cleared_shards.
-struct ClearLost {
+// Replaces the segment's lost pages, which their holder can then no longer hand back. It may come at any time
+// after it was asked for, so it spares what was lost under a later map. Answered by Findings; see
+// Cache::recover.
+struct Recover {
   Token token = 0;
   SegmentInfo segment;
+  Remedy remedy = Remedy::Zeros;
+  MapVersion asked_at = 0;
 
-  KS_FIELDS(token, segment)
+  KS_FIELDS(token, segment, remedy, asked_at)
+};
+
+// Answered by Findings, with only Report::saved_copy: the last saved contents of the page, and of the lost
+// ones that follow it in its extent. That is empty if they went with their shard.
+struct ReadSaved {
+  Token token = 0;
+  SegmentId segment = 0;
+  PageIndex page = 0;
+
+  KS_FIELDS(token, segment, page)
 };
 
 // Answered by Done.
@@ -200,7 +213,7 @@ struct Count {
 };
 
 using Command = std::variant<Request, Withdraw, Return, HandBack, Clear, Free, Inspect, Find, RemoteExec,
-                             Unpark, Forewarn, Unwanted, Count, Insist, ClearLost, Presence>;
+                             Unpark, Forewarn, Unwanted, Count, Insist, Recover, Presence, ReadSaved>;
 
 // What has happened to granted pages.
 struct Provenance {

@@ -35,6 +35,9 @@ void merge(Report& whole, const Report& part) {
   whole.lost_shards += part.lost_shards;
   whole.cleared_shards += part.cleared_shards;
   whole.silent_shards += part.silent_shards;
+  whole.later_losses += part.later_losses;
+  whole.recovered.insert(whole.recovered.end(), part.recovered.begin(), part.recovered.end());
+  if (!part.saved_copy.empty()) whole.saved_copy = part.saved_copy;
   for (const auto& [segment, pages] : part.lost_of) whole.lost_of[segment] += pages;
   for (const auto& [segment, end] : part.found) whole.found[segment] = std::max(whole.found[segment], end);
   whole.rebirths.insert(part.rebirths.begin(), part.rebirths.end());

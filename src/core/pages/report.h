@@ -40,6 +40,9 @@ struct Rebirth {
   KS_FIELDS(lost_at, cleared)
 };
 
+// What an operator has lost pages replaced with.
+enum class Remedy : uint8_t { Zeros, SavedCopy };
+
 struct Report {
   uint64_t saved_pages = 0;     // that hold anything but zeros
   uint64_t resident_pages = 0;  // of the segments that a Count names
@@ -48,14 +51,18 @@ struct Report {
   std::vector<HotPage> hot;     // hottest first
   uint32_t lost_shards = 0;     // that have lost every copy at some time, and the pages on them
   uint32_t silent_shards = 0;   // that did not answer in time
-  uint32_t cleared_shards = 0;  // lost ones, whose whole share of a segment a ClearLost has zeroed
+  uint32_t cleared_shards = 0;  // lost ones, whose whole share of a segment a Recover has zeroed
 
   std::map<SegmentId, uint64_t> lost_of;  // each segment's share of lost_pages, never cut short
   std::map<ShardId, Rebirth> rebirths;
   std::map<SegmentId, PageIndex> found;  // by a Find, each with a page that no record of it lies beyond
 
+  std::vector<PageRange> recovered;  // of those that a writer lost; in no order, and never cut short
+  uint64_t later_losses = 0;         // pages that a Recover has spared
+  Bytes saved_copy;                  // see ReadSaved
+
   KS_FIELDS(saved_pages, resident_pages, lost_pages, lost, hot, lost_shards, silent_shards, cleared_shards,
-            lost_of, rebirths, found)
+            lost_of, rebirths, found, recovered, later_losses, saved_copy)
 };
 
 // Adds `part` to `whole`, puts the lists in order, joins neighbouring ranges and cuts the lists short.

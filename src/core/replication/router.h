@@ -25,6 +25,7 @@ class Router final : public ShardPort {
   void submit(ShardId shard, Bytes command) override;
   void deposit(ShardId shard, Bytes command) override;
   bool is_headed_here(ShardId shard) const override;
+  MapVersion map_version() const override { return map_.version; }
   bool may_return(const Origin& expelled) const override;
   std::optional<Incarnation> awaits_machine(ShardId shard) const override;
   void on_delivery(Delivery delivery);

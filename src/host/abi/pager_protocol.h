@@ -60,9 +60,12 @@ inline constexpr uint64_t kMaxAttachments =
     8192;  // in one process; the rest of the room is for munmap's splits
 inline constexpr uint64_t kDoorSize = (kBells + kListingPages) * sizeof(Listing);
 
-// Keyspan's own advice to madvise, for any address in a writable attachment: zeroes that segment's lost
-// pages. Fails with EIO if some are at a shard that is still lost.
+// Keyspan's own advice to madvise, for an address in an attachment. Each returns the descriptor of a file
+// that holds an encoded pages::Report. The first two stand for pages::Cache::recover, and need a writable
+// attachment.
 inline constexpr int kAdviceClearLost = 0x4B530001;
+inline constexpr int kAdviceRestoreLost = 0x4B530002;
+inline constexpr int kAdviceReadSaved = 0x4B530003;  // pages::Cache::read_saved
 
 enum class Verb : uint32_t {
   Device,     // the reply carries /dev/userfaultfd
@@ -73,6 +76,9 @@ enum class Verb : uint32_t {
   Zero,       // MADV_REMOVE of `length` bytes at `address`, within one mapping
   ClearLost,  // kAdviceClearLost at `address`
   Wake,  // wakes up to `length` sleepers of other nodes on the futex at `address`; `flags` is the bit set
+
+  RestoreLost,  // these two are like ClearLost
+  ReadSaved,
 };
 
 struct Request {

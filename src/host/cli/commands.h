@@ -30,7 +30,7 @@ void add_init(CLI::App& keyspan);
 void add_drain(CLI::App& keyspan);
 void add_shutdown(CLI::App& keyspan);
 void add_recover(CLI::App& keyspan);
-void add_clear_pages(CLI::App& recover, const Target& target);
+void add_page_recovery(CLI::App& recover, const Target& target);
 void add_dump(CLI::App& keyspan);
 void add_keygen(CLI::App& keyspan);
 void add_up(CLI::App& keyspan);

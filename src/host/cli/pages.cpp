@@ -61,7 +61,7 @@ void print_pages(const Json& pages) {
   if (pages.at("lost_pages") != 0) {
     fmt::print(
         "\nLost pages: {}. They come back if their writer returns with its memory; `keyspan recover "
-        "clear-pages SHMID` gives them up.\n",
+        "restore-pages SHMID` goes back to their last saved contents, and `clear-pages` zeroes them.\n",
         printable(pages.at("lost_pages")));
     Table table({"SHMID", "KEY", "FIRST PAGE", "PAGES", "WRITER"});
     for (const Json& lost : pages["lost"]) {

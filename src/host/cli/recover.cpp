@@ -96,7 +96,7 @@ void add_recover(CLI::App& keyspan) {
   add("forget", "Declare that an expelled node's memory is gone for good", forget)
       ->add_option("name", options->name, "The node's name or address")
       ->required();
-  add_clear_pages(*recover, options->target);
+  add_page_recovery(*recover, options->target);
   add("accept-loss", "Start lost shards again, empty: their keys become free",
       [options] { accept_loss(options->target); });
   add("force-council", "Restart the council from the voters that answer. The others must be off, not cut off",

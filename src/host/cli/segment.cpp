@@ -1,5 +1,5 @@
-// keyspan dump, and keyspan recover clear-pages. Each starts itself again as a program on a node and attaches
-// the segment, so it may do just what the caller's own programs may.
+// keyspan dump, and keyspan recover clear-pages and restore-pages. Each starts itself again as a program on a
+// node and attaches the segment, so it may do just what the caller's own programs may.
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -11,17 +11,19 @@
 #include "abi/pager_protocol.h"
 #include "cli/commands.h"
 #include "cli/files.h"
+#include "cli/lost_pages.h"
 #include "cli/target.h"
 #include "os/fd.h"
 
 namespace keyspan::cli {
 namespace {
 
-constexpr size_t kPageBytes = 4096;
+using pages::kPageSize;
 
 struct Options {
   int shmid = 0;
   std::string file;
+  bool saved = false;
   bool on_node = false;
 
   void add_to(CLI::App& command) {
@@ -48,25 +50,41 @@ std::span<char> attach(int shmid, int flags) {
   return {static_cast<char*>(start), status.shm_segsz};
 }
 
-// Returns the number of lost pages, which become zeros.
-uint64_t write_segment(std::span<const char> segment, int file) {
-  static constexpr std::array<char, kPageBytes> kZeros{};
-  uint64_t lost = 0;
+// The lost pages of a dump.
+struct Gaps {
+  PageList saved;
+  PageList zeros;
+};
+
+// What stands in a dump for the lost page at `offset`, and perhaps for more after it.
+std::string fill_gap(std::span<char> segment, size_t offset, bool wants_saved, Gaps& gaps) {
+  std::string bytes;
+  if (wants_saved) bytes = std::string(ask_pager(&segment[offset], pager::kAdviceReadSaved).saved_copy);
+  PageList& list = bytes.empty() ? gaps.zeros : gaps.saved;
+  if (bytes.empty()) bytes.resize(kPageSize);
+  list.add({offset / kPageSize, bytes.size() / kPageSize});
+  return bytes.substr(0, segment.size() - offset);
+}
+
+Gaps write_segment(std::span<char> segment, int file, bool wants_saved) {
+  Gaps gaps;
+  std::string filling;  // of the gap at `done`
   for (size_t done = 0; done < segment.size();) {
     const size_t left = segment.size() - done;
-    ssize_t written = write(file, &segment[done], left);
+    ssize_t written =
+        filling.empty() ? write(file, &segment[done], left) : write(file, filling.data(), filling.size());
     if (written < 0 && errno == EFAULT) {
       // A long write may fail for a later page than its first.
-      const size_t in_page = std::min(left, kPageBytes - done % kPageBytes);
-      written = write(file, &segment[done], in_page);
+      written = write(file, &segment[done], std::min(left, kPageSize - done % kPageSize));
       if (written < 0 && errno == EFAULT) {
-        ++lost;
-        written = write(file, kZeros.data(), in_page);
+        filling = fill_gap(segment, done - done % kPageSize, wants_saved, gaps).substr(done % kPageSize);
+        continue;
       }
     }
     done += os::must(written, "cannot write the dump");
+    filling.erase(0, written);
   }
-  return lost;
+  return gaps;
 }
 
 void dump(const Options& options) {
@@ -75,22 +93,36 @@ void dump(const Options& options) {
   os::Fd file(os::must(options.file == "-" ? dup(STDOUT_FILENO)
                                            : open(options.file.c_str(), O_WRONLY | O_CREAT | O_EXCL, 0600),
                        failure));
-  const uint64_t lost = write_segment(segment, file.get());
+  const Gaps gaps = write_segment(segment, file.get(), options.saved);
   // A network file system reports a full disk only now. A pipe or a terminal has nothing to sync.
   if (fsync(file.get()) != 0 && errno != EINVAL) os::must(-1, "cannot write the dump");
   os::must(close(file.release()), "cannot write the dump");
-  if (lost != 0)
-    throw std::runtime_error(
-        fmt::format("the dump is whole but for {} lost pages, which are zeros in it", lost));
+  gaps.saved.print(stderr, "have their last saved contents in the dump");
+  gaps.zeros.print(stderr, "are zeros in the dump");
+  if (gaps.zeros.count() != 0) {
+    throw std::runtime_error(fmt::format("the dump is whole but for {} lost pages. {}", gaps.zeros.count(),
+                                         options.saved ? "Their saved copies were lost with their shard"
+                                                       : "With --saved, it has their last saved contents"));
+  }
 }
 
-void clear_pages(int shmid) {
-  if (madvise(attach(shmid, 0).data(), kPageBytes, pager::kAdviceClearLost) != 0) {
-    if (errno != EIO) throw std::system_error(errno, std::generic_category(), "cannot clear the lost pages");
+void recover_pages(int shmid, pages::Remedy remedy) {
+  const bool clears = remedy == pages::Remedy::Zeros;
+  const pages::Report report =
+      ask_pager(attach(shmid, 0).data(), clears ? pager::kAdviceClearLost : pager::kAdviceRestoreLost);
+  PageList::replaced_by(report).print(stdout,
+                                      clears ? "are zeros now" : "have their last saved contents now");
+  if (report.lost_shards != 0) {
     throw std::runtime_error(
-        "some pages are at a lost shard: root must run `keyspan recover accept-loss` first");
+        "some pages were lost with their shard, and have no saved copy. Once root has run `keyspan recover "
+        "accept-loss`, `keyspan recover clear-pages` zeroes them");
   }
-  fmt::print("Segment {} has no lost pages now. Any that it had read as zeros.\n", shmid);
+  if (report.later_losses != 0) {
+    throw std::runtime_error(
+        fmt::format("{} more pages were lost after this command began, and are still lost: see `keyspan top`",
+                    report.later_losses));
+  }
+  fmt::print("Segment {} has no lost pages now.\n", shmid);
 }
 
 }  // namespace
@@ -102,25 +134,28 @@ void add_dump(CLI::App& keyspan) {
   target->add_options(*command);
   options->add_to(*command);
   command->add_option("file", options->file, "A new file, or - for standard output")->required();
+  command->add_flag("--saved", options->saved, "Write lost pages' last saved contents, not zeros");
   command->callback([options, target] {
     if (options->on_node) return dump(*options);
-    restart_on_node(*target, {"dump", "--on-node", "--", std::to_string(options->shmid), options->file});
+    restart_on_node(*target, {"dump", "--on-node", fmt::format("--saved={}", options->saved), "--",
+                              std::to_string(options->shmid), options->file});
   });
 }
 
-void add_clear_pages(CLI::App& recover, const Target& target) {
-  auto options = std::make_shared<Options>();
-  CLI::App* command =
-      recover
-          .add_subcommand(
-              "clear-pages",
-              "Turn a segment's lost pages into zeros, for good. Needs only the right to write it")
-          ->fallthrough();
-  options->add_to(*command);
-  command->callback([options, &target] {
-    if (options->on_node) return clear_pages(options->shmid);
-    restart_on_node(target, {"recover", "clear-pages", "--on-node", std::to_string(options->shmid)});
-  });
+void add_page_recovery(CLI::App& recover, const Target& target) {
+  const auto add = [&](const char* name, pages::Remedy remedy, const char* description) {
+    auto options = std::make_shared<Options>();
+    CLI::App* command = recover.add_subcommand(name, description)->fallthrough();
+    options->add_to(*command);
+    command->callback([=, &target] {
+      if (options->on_node) return recover_pages(options->shmid, remedy);
+      restart_on_node(target, {"recover", name, "--on-node", std::to_string(options->shmid)});
+    });
+  };
+  add("restore-pages", pages::Remedy::SavedCopy,
+      "Give a segment's lost pages their last saved contents, for good. Needs only the right to write it");
+  add("clear-pages", pages::Remedy::Zeros,
+      "Turn a segment's lost pages into zeros, for good. Needs only the right to write it");
 }
 
 }  // namespace keyspan::cli

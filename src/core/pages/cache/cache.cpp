@@ -174,11 +174,20 @@ void Cache::zero(SegmentId segment, PageRange range, std::function<bool()> is_al
                      });
 }
 
-void Cache::clear_lost(SegmentId segment, std::function<void(Report)> done) {
+void Cache::recover(SegmentId segment, Remedy remedy, std::function<void(Report)> done) {
   const SegmentInfo* info = parts_->holdings.attached(segment);
   KS_CHECK(info != nullptr);
-  parts_->run_fanout(shards_of(parts_->settings, segment, {0, page_count(*info)}), ClearLost{0, *info},
-                     kNever, std::move(done));
+  parts_->run_fanout(shards_of(parts_->settings, segment, {0, page_count(*info)}),
+                     Recover{0, *info, remedy, parts_->outbox.map_version()}, kNever,
+                     [this, info = *info, done = std::move(done)](Report report) {
+                       add_pages_of_lost_shards(report, parts_->settings, info);
+                       done(std::move(report));
+                     });
+}
+
+void Cache::read_saved(SegmentId segment, PageIndex page, std::function<void(Report)> done) {
+  parts_->run_fanout(shards_of(parts_->settings, segment, {page, 1}), ReadSaved{0, segment, page}, kNever,
+                     std::move(done));
 }
 
 Saving Cache::begin_call(const SyncCall& call, std::function<void()> saved) {

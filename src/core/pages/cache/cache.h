@@ -82,9 +82,14 @@ class Cache final : public ShardClient {
   void zero(SegmentId segment, PageRange range, std::function<bool()> is_alive,
             std::function<void(bool whole)> done);
 
-  // Zeroes only an attached segment's lost pages. Report::lost_shards counts the shards that could not, being
-  // lost still.
-  void clear_lost(SegmentId segment, std::function<void(Report)> done);
+  // Replaces those of an attached segment's pages that are lost by now. The report counts them in
+  // `lost_pages`, and names them in `recovered`, or in `lost` if they went with their shard. `lost_shards`
+  // counts the shards whose whole share stays lost: they have not begun again, were lost later, or have no
+  // saved copies.
+  void recover(SegmentId segment, Remedy remedy, std::function<void(Report)> done);
+
+  // For a dump that asks for them: see ReadSaved. The pages stay lost, and Memory never sees the copies.
+  void read_saved(SegmentId segment, PageIndex page, std::function<void(Report)> done);
 
   // Unless the result is None, `saved` runs once the writes that the call releases are saved. They are all
   // in its key space, and it waits for as long as the kernel holds one of their pages.

@@ -65,6 +65,10 @@ class Directory final : public Machine {
     return found != state_.retired.end() && origin.incarnation <= found->second;
   }
 
+  bool went_with_shard(SegmentId segment, MapVersion born) const {
+    return born < state_.lost_at && !state_.cleared.contains(segment);
+  }
+
   ExtentRecord::StepContext context_of(const ExtentId& extent, Step& step) {
     return {extent, step, state_.last_grant, state_.heat, policy_};
   }
@@ -83,7 +87,7 @@ class Directory final : public Machine {
   void expel(const Origin& origin, Step& step) {
     for (auto extent = state_.extents.begin(); extent != state_.extents.end();
          extent = advance(extent, step)) {
-      extent->second.expel(origin);
+      extent->second.expel(origin, step.map_version);
     }
   }
 
@@ -119,7 +123,7 @@ class Directory final : public Machine {
   void run(const Origin& from, Request request, Step& step) {
     if (state_.suspects.contains(from)) request.remote_ok = {};
     const ExtentId& id = request.extent;
-    if (request.born < state_.lost_at && !state_.cleared.contains(id.segment)) {
+    if (went_with_shard(id.segment, request.born)) {
       KS_PROBE("pages: request for a lost shard's pages");
       step.notify(from, encode_notice(Refusal{id, {}, request.needed | request.guessed}));
       return;
@@ -177,7 +181,7 @@ class Directory final : public Machine {
     if (returned.rights.any()) step.notify(from, encode_notice(Saved{}));
     auto extent = state_.extents.find(returned.extent);
     if (extent == state_.extents.end()) return;
-    extent->second.take_back(from, returned);
+    extent->second.take_back(from, returned, step.map_version);
     advance(extent, step);
   }
 
@@ -189,8 +193,8 @@ class Directory final : public Machine {
     retired = std::max(retired, handed.incarnation);
     auto extent = state_.extents.find(handed.extent);
     if (extent == state_.extents.end()) return;
-    extent->second.expel({handed.incarnation, from.node});
-    extent->second.hand_back(from.node, handed);
+    extent->second.expel({handed.incarnation, from.node}, step.map_version);
+    extent->second.hand_back(from.node, handed, step.map_version);
     advance(extent, step);
   }
 
@@ -217,14 +221,28 @@ class Directory final : public Machine {
     advance(extent, step);
   }
 
-  void run(const Origin& from, const ClearLost& clear, Step& step) {
-    const SegmentId segment = clear.segment.id;
-    Findings findings{clear.token};
-    if (clear.segment.born < state_.lost_at && state_.cleared.insert(segment).second)
-      findings.report.cleared_shards = 1;
+  void run(const Origin& from, const Recover& recover, Step& step) {
+    const SegmentId segment = recover.segment.id;
+    Findings findings{recover.token};
+    if (went_with_shard(segment, recover.segment.born)) {
+      if (recover.remedy == Remedy::Zeros && state_.lost_at <= recover.asked_at) {
+        state_.cleared.insert(segment);
+        findings.report.cleared_shards = 1;
+        findings.report.rebirths[shard_] = {state_.lost_at};
+      } else {
+        findings.report.lost_shards = 1;
+      }
+    }
     for (auto extent = state_.extents.lower_bound({segment, 0});
          extent != state_.extents.end() && extent->first.segment == segment; extent = advance(extent, step))
-      findings.report.lost_pages += extent->second.clear_lost();
+      extent->second.recover(recover, extent->first, findings.report);
+    step.notify(from, encode_notice(std::move(findings)));
+  }
+
+  void run(const Origin& from, const ReadSaved& read, Step& step) {
+    Findings findings{read.token};
+    const auto extent = state_.extents.find(ExtentId::of(read.segment, read.page));
+    if (extent != state_.extents.end()) extent->second.read_saved(place_of(read.page), findings.report);
     step.notify(from, encode_notice(std::move(findings)));
   }
 

@@ -210,7 +210,7 @@ void ExtentRecord::withdraw(const Origin& from, const PageSet& pages, const Step
   if (skipped.any()) context.tell(from, Refusal{context.extent, skipped, {}});
 }
 
-void ExtentRecord::take_back(const Origin& from, const Return& returned) {
+void ExtentRecord::take_back(const Origin& from, const Return& returned, MapVersion version) {
   PageSet owned;
   for (const Loan& loan : loans_) {
     if (loan.writer == from) owned |= loan.pages;
@@ -218,14 +218,14 @@ void ExtentRecord::take_back(const Origin& from, const Return& returned) {
   store(returned.changed & owned, returned.data);
   history_.on_write(returned.changed & owned, from.node, returned.lock, returned.released);
   end_loans(returned.rights & owned);
-  lose(returned.destroyed & returned.rights & owned);
+  lose(returned.destroyed & returned.rights & owned, version);
   const PageSet dropped = returned.dropped - (owned - returned.rights);
   history_.on_drop(from, dropped & pages_of(copies_, from), returned.subscribed);
   remove(copies_, from, dropped);
   remove(asked_to_drop_, from, dropped);
 }
 
-void ExtentRecord::hand_back(NodeId from, const HandBack& handed) {
+void ExtentRecord::hand_back(NodeId from, const HandBack& handed, MapVersion version) {
   PageSet found;
   PageSet seen;
   for (const Loan& loan : loans_) {
@@ -242,12 +242,12 @@ void ExtentRecord::hand_back(NodeId from, const HandBack& handed) {
   store(seen & handed.changed, handed.data);
   history_.on_write(seen & handed.changed, from);
   end_loans(found);
-  lose(seen & handed.destroyed);
+  lose(seen & handed.destroyed, version);
 }
 
 // They count as lent to a writer that never comes back.
-void ExtentRecord::lose(const PageSet& pages) {
-  if (pages.any()) loans_.push_back({.pages = pages, .lost = true});
+void ExtentRecord::lose(const PageSet& pages, MapVersion version) {
+  if (pages.any()) loans_.push_back({.pages = pages, .lost = true, .lost_at = version});
 }
 
 void ExtentRecord::clear(const Origin& from, Token token, const PageSet& pages) {
@@ -267,13 +267,26 @@ void ExtentRecord::on_presence(const Origin& from, const Presence& presence, con
 }
 
 // Nobody has a copy of a lost page or waits for one, so there is nothing to recall.
-unsigned ExtentRecord::clear_lost() {
-  const PageSet pages = lost();
-  zero(pages);
-  return pages.count();
+void ExtentRecord::recover(const Recover& recover, const ExtentId& extent, Report& report) {
+  PageSet pages;
+  for (const Loan& loan : loans_) {
+    if (loan.lost && loan.lost_at <= recover.asked_at) pages |= loan.pages;
+  }
+  recover.remedy == Remedy::Zeros ? zero(pages) : end_loans(pages);
+  report.lost_pages += pages.count();
+  report.later_losses += lost().count();
+  pages.for_each_run(
+      [&](unsigned first, unsigned end) { report.recovered.push_back(extent.range(first, end)); });
 }
 
-void ExtentRecord::expel(const Origin& origin) {
+void ExtentRecord::read_saved(unsigned place, Report& report) const {
+  const unsigned end = (lost() | PageSet::of(place)).run_end(place);
+  std::string bytes;
+  for (; place < end; ++place) bytes.append(contents(place).data(), kPageSize);
+  report.saved_copy = copy_bytes(bytes.data(), bytes.size());
+}
+
+void ExtentRecord::expel(const Origin& origin, MapVersion version) {
   copies_.erase(origin);
   asked_to_drop_.erase(origin);
   history_.expel(origin);
@@ -281,9 +294,10 @@ void ExtentRecord::expel(const Origin& origin) {
   for (std::vector<Waiter>* line : {&queue_, &patient_})
     std::erase_if(*line, [&](const Waiter& waiter) { return waiter.origin == origin; });
   for (Loan& loan : loans_) {
-    if (loan.writer != origin) continue;
+    if (loan.writer != origin || loan.lost) continue;
     KS_PROBE("pages: writer expelled");
     loan.lost = true;
+    loan.lost_at = version;
     asked_to_save_ -= loan.pages;
   }
 }

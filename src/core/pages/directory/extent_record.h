@@ -50,14 +50,16 @@ class ExtentRecord {
   void decline_remote_execs(const Origin& from, const StepContext& context);
   void forewarn(const Origin& from, const PageSet& hot, const StepContext& context);
   void withdraw(const Origin& from, const PageSet& pages, const StepContext& context);
-  void take_back(const Origin& from, const Return& returned);
-  void hand_back(NodeId from, const HandBack& handed);
+  void take_back(const Origin& from, const Return& returned, MapVersion version);
+  void hand_back(NodeId from, const HandBack& handed, MapVersion version);
   void clear(const Origin& from, Token token, const PageSet& pages);
   void on_presence(const Origin& from, const Presence& presence, const StepContext& context);
 
-  // Zeroes the lost pages, and counts them.
-  unsigned clear_lost();
-  void expel(const Origin& origin);
+  // Both add to the report what their command is answered with.
+  void recover(const Recover& recover, const ExtentId& extent, Report& report);
+  void read_saved(unsigned place, Report& report) const;
+
+  void expel(const Origin& origin, MapVersion version);
 
   // Answers every waiter, before the record is freed.
   void dismiss_waiters(const StepContext& context);
@@ -91,8 +93,9 @@ class ExtentRecord {
     GrantNumber number = 0;
     PageSet pages;
     bool lost = false;  // the writer was expelled
+    MapVersion lost_at = 0;
 
-    KS_FIELDS(writer, number, pages, lost)
+    KS_FIELDS(writer, number, pages, lost, lost_at)
   };
 
   enum class Purpose : uint8_t { Read, Write, Clear, ExecToRead, ExecToWrite };
@@ -131,7 +134,7 @@ class ExtentRecord {
   void store(const PageSet& pages, const PageData& data);
   void pack();
   void zero(const PageSet& pages);
-  void lose(const PageSet& pages);
+  void lose(const PageSet& pages, MapVersion version);
   void end_loans(const PageSet& pages);
 
   Uid creator_ = 0;

@@ -22,13 +22,16 @@ struct PageLoss : testing::Test {
 
   void begin_load(PageIndex page) { reader.memory.touch(reader.cache, 1, segment, page, Access::Read); }
 
-  Report clear_lost() {
+  Report clear_lost() { return recover(Remedy::Zeros); }
+
+  Report recover(Remedy remedy, const std::function<void()>& on_its_way = [] {}) {
     Report cleared;
     cluster.await([&](const auto& done) {
-      cluster.nodes[2].cache.clear_lost(segment, [&cleared, done](Report report) {
+      cluster.nodes[2].cache.recover(segment, remedy, [&cleared, done](Report report) {
         cleared = std::move(report);
         done();
       });
+      on_its_way();
     });
     return cleared;
   }
@@ -112,6 +115,45 @@ TEST_F(PageLoss, ClearingRevivesALostShardsPagesOnce) {
   EXPECT_EQ(clear_lost().cleared_shards, 0);
   EXPECT_EQ(cluster.load(0, segment, 255), 3);
   EXPECT_EQ(cluster.load(1, segment, 256), 257);
+}
+
+TEST_F(PageLoss, RestoringGivesTheSavedCopiesAndOutlastsTheHoldersReturn) {
+  cut_off_a_writer();
+  std::vector<PageRange> restored = recover(Remedy::SavedCopy).recovered;
+  std::ranges::sort(restored, {}, &PageRange::first);
+  EXPECT_EQ(restored, (std::vector<PageRange>{{7, 1}, {700, 1}}));
+  EXPECT_EQ(cluster.load(1, segment, 7), 8);
+  cluster.admit(0);
+  cluster.run_for(1ms);
+  EXPECT_EQ(cluster.load(0, segment, 7), 8);
+  EXPECT_EQ(cluster.load(0, segment, 700), 0);
+}
+
+TEST_F(PageLoss, RestoringLeavesALostShardsPagesLost) {
+  write(0, 255, 257);
+  cluster.lose_shard(shard_of(cluster.settings, {segment, 0}), 5);
+  EXPECT_EQ(recover(Remedy::SavedCopy).lost_shards, 1);
+  EXPECT_EQ(cluster.load(1, segment, 255), std::nullopt);
+  EXPECT_EQ(clear_lost().lost.at(0).range, (PageRange{0, kExtentPages}));
+}
+
+struct LateRecovery : PageLoss, testing::WithParamInterface<Remedy> {};
+INSTANTIATE_TEST_SUITE_P(Remedies, LateRecovery, testing::Values(Remedy::Zeros, Remedy::SavedCopy));
+
+TEST_P(LateRecovery, SparesThePagesOfALaterCrash) {
+  cut_off_a_writer();
+  cluster.store(1, segment, 8, 43);
+  const Report report = recover(GetParam(), [&] {
+    cluster.expel(1);
+    cluster.set_standing(1, Standing::Expelled);
+  });
+  EXPECT_EQ(report.lost_pages, 2);
+  EXPECT_EQ(report.later_losses, 1);
+  EXPECT_NE(cluster.load(2, segment, 7), std::nullopt);
+  EXPECT_EQ(cluster.load(2, segment, 8), std::nullopt);
+  cluster.admit(1);
+  cluster.run_for(1ms);
+  EXPECT_EQ(cluster.load(2, segment, 8), 43);
 }
 
 }  // namespace

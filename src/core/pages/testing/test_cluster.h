@@ -25,6 +25,7 @@ class TestCluster : public Clock {
       cluster.send_command(origin, shard, std::move(command));
     }
     bool may_return(const Origin& expelled) const override { return cluster.awaited.contains(expelled.node); }
+    MapVersion map_version() const override { return cluster.map_version_; }
 
     TestCluster& cluster;
     FakeMemory memory;
@@ -70,6 +71,7 @@ class TestCluster : public Clock {
     Node& node = nodes[index];
     node.cache.end();
     node.admitted = false;
+    ++map_version_;
     for (const auto& [id, unused] : shards_) {
       at(now_ + delay(), [this, id, origin = node.origin] {
         shards_[id].expelled.insert(origin);

@@ -31,6 +31,7 @@ class Outbox {
   void end(const std::vector<Departure>& held);
 
   void send(ShardId shard, const Command& command);
+  MapVersion map_version() const { return port_->map_version(); }
   bool may_return(const Origin& expelled) const { return port_->may_return(expelled); }
   std::optional<Incarnation> awaits_machine(ShardId shard) const { return port_->awaits_machine(shard); }
 

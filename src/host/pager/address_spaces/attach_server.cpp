@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
 #include <sys/shm.h>
 #include <sys/socket.h>
 
@@ -95,6 +96,8 @@ void AttachServer::handle(ConnectionId id, const Request& request, os::Fd& descr
     return error != 0 ? reply(id, -error) : attach(id, request);
   }
   if (request.verb == Verb::Mapped && connection.promise) return mapped(id, *space, request);
+  if (request.verb == Verb::ClearLost || request.verb == Verb::RestoreLost || request.verb == Verb::ReadSaved)
+    return recover(id, *space, request);
   if (request.verb == Verb::Wake) return wake(id, *space, request);
   if (request.verb != Verb::Cancel) return close(id);
   break_promise(connection);
@@ -188,29 +191,59 @@ void AttachServer::zero(uint32_t uid, const Request& request, const std::functio
   const pages::PageRange range =
       overlap({mapping->page_at(request.address), request.length / kPageSize}, {0, mapping->segment_pages});
   if (range.count == 0) return done(0);
-  // Each may go to every page shard, and outlives its connection.
-  if (zeroing_.count(uid) >= kMaxZeroingPerUser) return done(EAGAIN);
-  zeroing_.insert(uid);
   const pages::SegmentId segment = mapping->segment;
-  segments_.hold(segment);
-  const auto finish = [this, done, uid, segment](int error) {
-    zeroing_.extract(uid);
-    if (!segments_.in_use(segment)) return;
-    segments_.release(segment);
-    done(error);
-  };
-  if (request.verb == Verb::Zero) {
-    return wiring_.cache->zero(
-        segment, range, [] { return true; }, [finish](bool whole) { finish(whole ? 0 : EAGAIN); });
-  }
-  wiring_.cache->clear_lost(
-      segment, [this, finish, uid, segment, shmid = segments_.shmid(segment)](const pages::Report& report) {
-        if (report.lost_pages != 0 || report.cleared_shards != 0) {
-          spdlog::warn("user {} cleared {} lost pages of segment {}, and its pages at {} lost shards", uid,
-                       report.lost_pages, shmid, report.cleared_shards);
-        }
-        wiring_.route_revival(segment, std::bind_front(finish, report.lost_shards == 0 ? 0 : EIO));
+  if (!begin_fanout(uid, segment)) return done(EAGAIN);
+  wiring_.cache->zero(
+      segment, range, [] { return true; },
+      [=, this](bool whole) {
+        if (end_fanout(uid, segment)) done(whole ? 0 : EAGAIN);
       });
+}
+
+void AttachServer::recover(ConnectionId id, Space& space, const Request& request) {
+  const Mapping* mapping = space.layout().find(request.address);
+  if (mapping == nullptr) return reply(id, -EINVAL);
+  if (mapping->read_only && request.verb != Verb::ReadSaved) return reply(id, -EACCES);
+  const pages::SegmentId segment = mapping->segment;
+  const uint32_t uid = connections_.at(id).uid;
+  if (!begin_fanout(uid, segment)) return reply(id, -EAGAIN);
+  const auto finish = [=, this](const pages::Report& report) {
+    if (end_fanout(uid, segment)) send_report(id, report);
+  };
+  if (request.verb == Verb::ReadSaved)
+    return wiring_.cache->read_saved(segment, mapping->page_at(request.address), finish);
+  const bool clears = request.verb == Verb::ClearLost;
+  wiring_.cache->recover(segment, clears ? pages::Remedy::Zeros : pages::Remedy::SavedCopy,
+                         [=, this, shmid = segments_.shmid(segment)](const pages::Report& report) {
+                           if (report.lost_pages != 0) {
+                             spdlog::warn("user {} {} {} lost pages of segment {}", uid,
+                                          clears ? "cleared" : "restored", report.lost_pages, shmid);
+                           }
+                           wiring_.route_revival(segment, std::bind_front(finish, report));
+                         });
+}
+
+// Each may go to every page shard, and outlives its connection.
+bool AttachServer::begin_fanout(uint32_t uid, pages::SegmentId segment) {
+  if (fanouts_.count(uid) >= kMaxFanoutsPerUser) return false;
+  fanouts_.insert(uid);
+  segments_.hold(segment);
+  return true;
+}
+
+// False if the incarnation has ended.
+bool AttachServer::end_fanout(uint32_t uid, pages::SegmentId segment) {
+  fanouts_.extract(uid);
+  if (!segments_.in_use(segment)) return false;
+  segments_.release(segment);
+  return true;
+}
+
+void AttachServer::send_report(ConnectionId id, const pages::Report& report) {
+  const std::string bytes(encode(report));
+  const os::Fd file(memfd_create("report", MFD_CLOEXEC));
+  if (write(file.get(), bytes.data(), bytes.size()) != std::ssize(bytes)) return reply(id, -ENOMEM);
+  reply(id, 0, file.get());
 }
 
 void AttachServer::wake(ConnectionId id, Space& space, const Request& request) {
@@ -260,7 +293,7 @@ void AttachServer::end() {
   per_user_.clear();
   calls_.clear();
   wakes_.clear();
-  zeroing_.clear();
+  fanouts_.clear();
 }
 
 }  // namespace keyspan::pager

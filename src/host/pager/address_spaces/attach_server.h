@@ -31,7 +31,7 @@ class AttachServer final : private sysv::Waiter {
  private:
   using ConnectionId = uint64_t;
 
-  static constexpr size_t kMaxZeroingPerUser = 4;
+  static constexpr size_t kMaxFanoutsPerUser = 4;
 
   // A mapping that the home has counted, and the program has yet to make.
   struct Promise {
@@ -64,6 +64,10 @@ class AttachServer final : private sysv::Waiter {
   std::optional<programs::Identity> identify(ConnectionId id, const Request& request);
   void attach(ConnectionId id, const Request& request);
   void mapped(ConnectionId id, Space& space, const Request& request);
+  void recover(ConnectionId id, Space& space, const Request& request);
+  bool begin_fanout(uint32_t uid, pages::SegmentId segment);
+  bool end_fanout(uint32_t uid, pages::SegmentId segment);
+  void send_report(ConnectionId id, const pages::Report& report);
   void wake(ConnectionId id, Space& space, const Request& request);
   void break_promise(Connection& connection);
   void reply(ConnectionId id, int64_t value, int descriptor = -1, std::string_view reason = {});
@@ -85,7 +89,7 @@ class AttachServer final : private sysv::Waiter {
   absl::flat_hash_map<uint32_t, size_t> per_user_;
   absl::flat_hash_map<sysv::CallId, Call> calls_;
   absl::flat_hash_map<sysv::CallId, std::pair<ConnectionId, Wake>> wakes_;  // until the sharers are known
-  std::multiset<uint32_t> zeroing_;                                         // the user of each Zero under way
+  std::multiset<uint32_t> fanouts_;                                         // the user of each Zero under way
 };
 
 }  // namespace keyspan::pager

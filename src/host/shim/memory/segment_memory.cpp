@@ -152,14 +152,21 @@ bool is_known(int advice) {
   return advice <= kDontNeedLocked || advice == MADV_HWPOISON || advice == kSoftOffline;
 }
 
+long ask_for_report(pager::Verb verb, uintptr_t address) {
+  int report = -EMFILE;
+  const long error = PagerLink().ask({.verb = verb, .address = address}, -1, &report);
+  return error != 0 ? error : report;
+}
+
 long advise(uintptr_t start, size_t length, int advice) {
   const bool valid = start % kPageSize == 0 && start + whole_pages(length) > start;
   if (advice == MADV_DONTNEED || advice == MADV_FREE || !valid || !touches_segment(start, length)) {
     return marked(SYS_madvise, start, length, advice);
   }
   if (advice == MADV_REMOVE) return remove_pages(start, start + whole_pages(length));
-  if (advice == pager::kAdviceClearLost)
-    return ask_pager_held({.verb = pager::Verb::ClearLost, .address = start, .length = length});
+  if (advice == pager::kAdviceClearLost) return ask_for_report(pager::Verb::ClearLost, start);
+  if (advice == pager::kAdviceRestoreLost) return ask_for_report(pager::Verb::RestoreLost, start);
+  if (advice == pager::kAdviceReadSaved) return ask_for_report(pager::Verb::ReadSaved, start);
   if (advice == MADV_NORMAL || advice == MADV_RANDOM)
     return set_access_pattern(start, start + whole_pages(length), advice);
   if (advice == MADV_DODUMP) return allow_dump(start, start + whole_pages(length));
