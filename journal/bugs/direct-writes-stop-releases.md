@@ -15,8 +15,10 @@ a write to a file or disk, and only for the pages in its buffer. `sendmmsg`, and
 
 **Cost.** Each direct write from a segment costs a release, also without strict saves. Any other `write` from one costs an `fcntl`.
 
-**Still open** (`unseen-transfer-stops-releases`). The shim now sees [a static program's direct writes](crossed-transfers-hang.md), but not its zero-copy sends, a dynamic program's inline calls, io_uring, or that a FUSE server has chosen direct I/O. Releases wait for those, with a message, and lose nothing.
-A send may block for long, and a visit to the shim takes no signals.
+**Zero-copy sends past libc** (`unseen-transfer-stops-releases`) were fixed later. The filter can see `MSG_ZEROCOPY`, so it reports just those sends from an executable's own code, and they visit the shim, which lends a copy. Other sends pay nothing.
+A visit takes no signals, so handlers wait while such a send blocks, as they do for `vmsplice`. Refusing `SO_ZEROCOPY` in traced programs was not built: it misses an inherited socket and a dynamic program's inline send, and fails programs that send private buffers.
+
+The shim still does not see a dynamic program's inline direct write, or that a FUSE server has chosen direct I/O. Releases wait for those, with a message, and lose nothing.
 
 | Idea | Why not |
 |---|---|

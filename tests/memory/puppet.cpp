@@ -304,6 +304,14 @@ const std::map<std::string, std::function<long(long page, long value)>> kCommand
          return syscall(SYS_sendto, to, data, size, flags, nullptr, 0);
        });
      }},
+    {"inline-sendmsg-unread",
+     [](long first, long count) {
+       return send_unread(first, count, [](int to, char* data, long size, int flags) {
+         iovec part{data, static_cast<size_t>(size)};
+         const msghdr message{.msg_iov = &part, .msg_iovlen = 1};
+         return raw(SYS_sendmsg, to, &message, flags);
+       });
+     }},
     {"inline-unread",
      [](long first, long count) {
        return send_unread(first, count, [](int to, char* data, long size, int flags) {

@@ -68,10 +68,7 @@ def test_a_release_outwaits_any_reference_to_a_written_page(waiting):
     assert Puppet(waiting, 0).ask("load", 5) == 42
 
 
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: unseen-transfer-stops-releases")
-
-
-@pytest.mark.parametrize("call", ["send", "sendmmsg", "syscall", pytest.param("inline", marks=UNSEEN)])
+@pytest.mark.parametrize("call", ["send", "sendmmsg", "syscall", "inline", "inline-sendmsg"])
 def test_a_zero_copy_send_that_nobody_reads_holds_up_no_save(waiting, call):
     writer = Puppet(waiting, NODE)
     assert writer.ask(f"{call}-unread", 0, 16) > 0

@@ -5,7 +5,7 @@
 // There are two channels. Requests that carry arguments or descriptors go over a short-lived connection to
 // kSocketName, one at a time. The rest need no descriptor: the process faults on a page of its *door*, a
 // small mapping that the pager guards, and the pager fills the page when it has done what that page stands
-// for. Zero and ClearLost go by neither, but as calls; see programs::Op::Pager.
+// for. Zero goes by neither, but as a call; see programs::Op::Pager.
 
 #include <cstdint>
 

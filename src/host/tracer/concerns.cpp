@@ -4,6 +4,7 @@
 #include <linux/sched.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 #include <array>
@@ -93,6 +94,11 @@ bool may_disturb_segments(const programs::SystemCall& call) {
   }
 }
 
+bool is_zero_copy_send(const programs::SystemCall& call) {
+  if (call.number != SYS_sendto && call.number != SYS_sendmsg && call.number != SYS_sendmmsg) return false;
+  return (call.arguments[call.number == SYS_sendmsg ? 2 : 3] & MSG_ZEROCOPY) != 0;
+}
+
 }  // namespace
 
 Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* space) {
@@ -107,6 +113,11 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
     return {.after = !timeout || timeout->length > Duration::zero()};
   }
   if (space != nullptr && is_direct_transfer(thread, call, *space)) return {.before = true};
+  if (is_zero_copy_send(call)) {
+    return {.before =
+                may_have_segments(thread, space) &&
+                (call.number != SYS_sendto || has_segment(thread, call.arguments[1], call.arguments[2]))};
+  }
   if (shim::is_plain_wait(call) && !shim::may_reach_other_nodes(call)) {
     return {.futex_wait = space != nullptr ? space->may_have_segments(thread)
                                            : has_segment(thread, call.arguments[0], 1)};
@@ -204,7 +215,7 @@ bool involves_segment(pid_t thread, const programs::SystemCall& call) {
 
 bool may_sleep(pid_t thread, const programs::SystemCall& call) {
   if (call.number == SYS_read) return may_block(thread, call.arguments[0]);
-  if (shim::awaits_file_lock(call) || call.number == SYS_vmsplice) return true;
+  if (shim::awaits_file_lock(call) || call.number == SYS_vmsplice || is_zero_copy_send(call)) return true;
   const int operation = call.arguments[1] & FUTEX_CMD_MASK;
   return call.number == SYS_futex ? operation == FUTEX_WAIT || operation == FUTEX_WAIT_BITSET
                                   : call.number == shim::kFutexWaitv || call.number == shim::kFutexWait;

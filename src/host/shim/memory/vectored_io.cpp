@@ -151,7 +151,7 @@ std::optional<long> send_copy(int fd, const msghdr* message, int flags) {
   if (!parts || !would_lend(*parts)) return std::nullopt;
   return bounce(*parts, kLongestTransfer, false, [&](iovec* copies) {
     copy.msg_iov = copies;
-    return raw(SYS_sendmsg, fd, &copy, flags);
+    return marked(SYS_sendmsg, fd, &copy, flags);
   });
 }
 
@@ -168,7 +168,7 @@ std::optional<long> send_copies(int fd, mmsghdr* messages, unsigned count, int f
   for (long done = 0; done < std::min<long>(count, IOV_MAX); ++done) {
     msghdr& message = messages[done].msg_hdr;
     const std::optional<long> copied = send_copy(fd, &message, flags);
-    long sent = copied ? *copied : raw(SYS_sendmsg, fd, &message, flags);
+    long sent = copied ? *copied : marked(SYS_sendmsg, fd, &message, flags);
     const auto length = static_cast<unsigned>(sent);
     if (!failed(sent) &&
         !OwnMemory().write(reinterpret_cast<uintptr_t>(&messages[done].msg_len), &length, sizeof(length)))

@@ -105,6 +105,9 @@ std::optional<long> before(Visit& visit) {
     case SYS_preadv2:
     case SYS_io_submit:
     case SYS_vmsplice:
+    case SYS_sendto:
+    case SYS_sendmsg:
+    case SYS_sendmmsg:
       return vectored_io(call);
     case SYS_shmat:
       return allows_segments() ? attach_segment(a, reinterpret_cast<void*>(b), c) : -ENOTSUP;
