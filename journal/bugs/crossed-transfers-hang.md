@@ -12,5 +12,8 @@
 
 **Cost.** Such a program stops twice at each call, and its handlers wait for a transfer that goes through a copy. Others pay nothing for their ordinary output.
 
-**Still open.** Asynchronous requests, `process_vm_writev`, a dynamic program's inline calls, a FUSE server's own choice of direct I/O in a static program, and a descriptor that reaches one over a socket after its `shmat`. An asynchronous read cannot go through a copy, since nothing runs when it ends.
-`test_asynchronous_ones_finish_too` is expected to fail.
+**Asynchronous requests are refused.** A read cannot go through a copy, since nothing runs when it ends, and splitting a request would change its events. So `io_submit` gives EINVAL, with one message, for a direct request whose buffers descend.
+It does so even if no other node has the segment, since one could attach it during the transfer. `test_only_the_asynchronous_one_that_descends_is_refused` checks that the ascending ones still finish.
+
+**Still open.** `process_vm_writev`, a dynamic program's inline calls, a FUSE server's own choice of direct I/O in a static program, and a descriptor that reaches one over a socket after its `shmat`. These hang, with a message after 2 s.
+Reporting an inline `io_submit` [was tried, and did harm](release-passes-slow-aio.md). `test_inline_asynchronous_ones_finish_too` is expected to fail.

@@ -1,5 +1,6 @@
 // Moves a part of every page of a segment to and from a file with direct I/O, and prints how many results
-// were wrong. Odd parts take the pages in descending order. Usage: crosser KEY PART FILE libc|syscall|aio
+// were wrong. Odd parts take the pages in descending order. Usage: crosser KEY PART FILE ROUTE
+// The routes are libc, syscall, aio and aio_inline.
 #include <errno.h>
 #include <fcntl.h>
 #include <linux/aio_abi.h>
@@ -15,8 +16,15 @@
 enum { kPage = 4096, kPages = 8, kPart = 1024, kWhole = kPages * kPart, kRounds = 150, kUnsupported = 77 };
 
 static struct iovec parts[kPages];
-static int fd, by_number;
+static int fd, by_number, is_inline;
 static aio_context_t context;
+
+static long submit(struct iocb** list) {
+  if (!is_inline) return syscall(SYS_io_submit, context, 1, list);
+  long result = SYS_io_submit;
+  __asm__ volatile("syscall" : "+a"(result) : "D"(context), "S"(1L), "d"(list) : "rcx", "r11", "memory");
+  return result;
+}
 
 static long submit_and_wait(int operation, off_t offset) {
   struct iocb request = {.aio_lio_opcode = operation,
@@ -26,7 +34,7 @@ static long submit_and_wait(int operation, off_t offset) {
                          .aio_offset = offset};
   struct iocb* list = &request;
   struct io_event event;
-  if (syscall(SYS_io_submit, context, 1, &list) != 1) return -1;
+  if (submit(&list) != 1) exit(printf("%m\n") < 0);
   return syscall(SYS_io_getevents, context, 1, 1, &event, NULL) == 1 ? event.res : -1;
 }
 
@@ -66,7 +74,8 @@ int main(int argc, char** argv) {
   const long part = atoi(argv[2]);
   char* memory = shmat(id, NULL, 0);
   by_number = strcmp(argv[4], "syscall") == 0;
-  if (strcmp(argv[4], "aio") == 0 && syscall(SYS_io_setup, 1, &context) != 0) return kUnsupported;
+  is_inline = strcmp(argv[4], "aio_inline") == 0;
+  if (strncmp(argv[4], "aio", 3) == 0 && syscall(SYS_io_setup, 1, &context) != 0) return kUnsupported;
   fd = open(argv[3], O_RDWR | O_CREAT | O_DIRECT, 0600);
   unlink(argv[3]);
   for (long i = 0; i < kPages; i++)

@@ -32,9 +32,15 @@ def test_a_static_programs_finish_too(cluster, key):
     assert cross(cluster, key, "libc", CROSSER.with_name("crosser-static")) == ["0\n"] * 3
 
 
+@pytest.mark.parametrize("program", [CROSSER, CROSSER.with_name("crosser-static")], ids=["dynamic", "static"])
+def test_only_the_asynchronous_one_that_descends_is_refused(cluster, key, program, capfd):
+    assert cross(cluster, key, "aio", program) == ["0\n", "Invalid argument\n", "0\n"]
+    assert capfd.readouterr().err.count("takes shared memory out of order") == 1
+
+
 @pytest.mark.xfail(strict=True, raises=TimeoutExpired, reason="known issue: crossed-transfers-hang")
-def test_asynchronous_ones_finish_too(key):
+def test_inline_asynchronous_ones_finish_too(key):
     with BareKernel(3) as kernel:
-        assert cross(kernel, key, "aio") == ["0\n"] * 3
+        assert cross(kernel, key, "aio_inline") == ["0\n"] * 3
     with LocalCluster(3) as cluster:
-        assert cross(cluster, key, "aio", patience=20) == ["0\n"] * 3
+        assert cross(cluster, key, "aio_inline", patience=20) == ["0\n"] * 3

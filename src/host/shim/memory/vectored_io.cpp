@@ -6,6 +6,7 @@
 #include "shim/memory/vectored_io.h"
 
 #include <fcntl.h>
+#include <linux/aio_abi.h>
 #include <linux/magic.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
@@ -13,6 +14,7 @@
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <atomic>
 #include <climits>
 #include <span>
 
@@ -20,6 +22,7 @@
 #include "shim/memory/segment_door.h"
 #include "shim/proc/held_copies.h"
 #include "shim/proc/states.h"
+#include "shim/runtime/agent.h"
 #include "shim/runtime/brief_mapping.h"
 #include "shim/runtime/next.h"
 #include "shim/runtime/own_memory.h"
@@ -142,6 +145,30 @@ std::optional<std::span<const iovec>> list_at(long address, long count) {
   return std::span(reinterpret_cast<const iovec*>(address), count);
 }
 
+// An asynchronous read cannot go through a copy, since nothing runs when it ends, and a write's copy could
+// never be freed. As in the kernel, the requests before an invalid one are submitted.
+std::optional<long> refuse_descending_request(long context, long count, long list) {
+  static constinit std::atomic<bool> warned = false;
+  uintptr_t address = 0;
+  iocb request{};
+  for (long i = 0; i < count && has_segments(); ++i) {
+    if (!OwnMemory().read(list + i * sizeof(address), &address, sizeof(address)) ||
+        !OwnMemory().read(address, &request, sizeof(request)))
+      break;
+    if (request.aio_lio_opcode != IOCB_CMD_PREADV && request.aio_lio_opcode != IOCB_CMD_PWRITEV) continue;
+    const auto parts = list_at(request.aio_buf, request.aio_nbytes);
+    if (!parts || !descends(*parts) || !may_hold_for_io(request.aio_fildes)) continue;
+    if (!warned.exchange(true)) {
+      warn(
+          "io_submit is refused a direct transfer that takes shared memory out of order, since two machines "
+          "could "
+          "wait for each other's pages for ever. Submit one request for each buffer.");
+    }
+    return i == 0 ? -EINVAL : raw(SYS_io_submit, context, i, list);
+  }
+  return std::nullopt;
+}
+
 std::optional<long> send_copy(int fd, const msghdr* message, int flags) {
   msghdr copy{};
   if ((flags & MSG_ZEROCOPY) == 0 ||
@@ -198,6 +225,8 @@ std::optional<long> vectored_io(const programs::SystemCall& call) {
     return send_copy(fd, reinterpret_cast<void*>(list), count, offset, reinterpret_cast<sockaddr*>(high),
                      flags);
   prepare_direct_write(call);
+  if (number == SYS_io_submit)
+    return refuse_descending_request(call.arguments[0], call.arguments[1], call.arguments[2]);
   const bool reads = number == SYS_readv || number == SYS_preadv || number == SYS_preadv2;
   if (!reads && number != SYS_writev && number != SYS_pwritev && number != SYS_pwritev2 &&
       number != SYS_vmsplice)
