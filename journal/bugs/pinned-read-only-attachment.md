@@ -23,3 +23,11 @@ That is `pinned-read-only-stale`, and `test_a_copy_of_a_page_that_is_being_writt
 
 ## Test and cost
 `memory.private_copies`, where a forced store makes the copy. Each write fault, save or recall scans the page tables of the processes that have the segment read-only, [a slice in each turn](read-only-readers-expel.md).
+
+## A shared mapping where it is safe
+The objection to a writable descriptor concerns only a process that can lose the right to write. So a read-only attachment is now a shared mapping, in which a pin makes no copy, if two things hold.
+The home says that the caller could attach writable. And the thread cannot drop rights: it is not root, has no permitted capability, and has one user id and one group id. `mprotect` is still refused by the shim, and such a process is not scanned.
+
+Root, set-id programs and users who may only read keep the private mapping, so the known issue stays for them. They cannot be given a writable descriptor, and the kernel guards no shared mapping without one.
+
+The tests are `test_an_ordinary_user_who_may_write_the_segment_gets_no_private_copy` and `test_a_reader_who_could_drop_its_rights_can_never_write`. No real driver was tried.

@@ -19,11 +19,11 @@ def host_pid(process, program):
 
 
 class Puppet:
-    def __init__(self, cluster, node, flags=0, file=""):
+    def __init__(self, cluster, node, flags=0, file="", launcher=()):
         self._errors = tempfile.TemporaryFile("w+")
         self.process = cluster.start(
             node,
-            [BIN / "memory_puppet", KEY, flags, file],
+            [*launcher, BIN / "memory_puppet", KEY, flags, file],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             stderr=self._errors,

@@ -9,6 +9,7 @@ from localcluster import BIN, LocalCluster, eventually
 from puppet import Puppet
 
 SHM_RDONLY = 0o10000
+AS_NOBODY = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]
 
 
 def make_a_copy(puppet, page):
@@ -72,6 +73,25 @@ def test_a_copy_of_a_page_that_is_being_written_hides_no_write(cluster):
             copier.ask("raw-make-copy", 700)
             writer.ask("store", 700, value)
             assert copier.ask("load", 700) in (value, None)
+
+
+def test_an_ordinary_user_who_may_write_the_segment_gets_no_private_copy(cluster):
+    writers = [Puppet(cluster, node) for node in (0, 1)]
+    assert writers[0].ask("churn", 700, 0) == 0
+    reader = Puppet(cluster, 0, SHM_RDONLY, launcher=AS_NOBODY)
+    for value in range(1, 21):
+        assert reader.ask("raw-make-copy", 700) == 0
+        writers[value // 2 % 2].ask("store", 700, value)
+        assert reader.ask("load", 700) == value
+    assert reader.errors() == ""
+
+
+def test_a_reader_who_could_drop_its_rights_can_never_write(cluster):
+    writer = Puppet(cluster, 0)
+    reader = Puppet(cluster, 0, SHM_RDONLY, launcher=[*AS_NOBODY, "--inh-caps=+setuid", "--ambient-caps=+setuid"])
+    assert reader.ask("raw-make-writable", 700) == 0
+    reader.ask("store", 700, 6)
+    assert writer.ask("load", 700) == 0
 
 
 def test_looking_at_many_readers_does_not_stall_the_agent():

@@ -66,15 +66,16 @@ struct Attached {
 template <class Target>
 Attached attach(Target& target, int id, uint64_t wanted, int flags) {
   int memfd = -1;
-  const long length =
+  const long reply =
       target.ask({.verb = Verb::Attach, .id = id, .flags = flags, .address = wanted}, -1, &memfd);
-  if (length < 0) return {length};
+  if (reply < 0) return {reply};
+  const long length = reply & ~kShareable;
 
   // The kernel guards no shared mapping of a read-only descriptor. A private one that is never written shows
   // the same pages.
   const bool read_only = (flags & SHM_RDONLY) != 0;
   const bool replace = (flags & SHM_REMAP) != 0;
-  const int sharing = read_only ? MAP_PRIVATE | MAP_NORESERVE : MAP_SHARED;
+  const int sharing = read_only && (reply & kShareable) == 0 ? MAP_PRIVATE | MAP_NORESERVE : MAP_SHARED;
   const int placing = wanted == 0 ? 0 : replace ? MAP_FIXED : MAP_FIXED_NOREPLACE;
   wanted -= wanted % SHMLBA;
   long address = -EEXIST;

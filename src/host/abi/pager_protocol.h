@@ -81,6 +81,9 @@ enum class Verb : uint32_t {
   ReadSaved,
 };
 
+// Added to the size in the reply to a read-only Attach whose memfd can be mapped shared.
+inline constexpr int64_t kShareable = 1;
+
 struct Request {
   Verb verb;
   int32_t id;

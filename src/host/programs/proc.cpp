@@ -159,6 +159,18 @@ ino_t namespace_of(pid_t tid, const char* kind) {
   return stat(fmt::format("/proc/{}/ns/{}", tid, kind).c_str(), &facts) == 0 ? facts.st_ino : 0;
 }
 
+bool can_drop_rights(pid_t tid) {
+  const std::string text = os::read_proc(tid, fmt::format("task/{}/status", tid));
+  const auto uids = numbers<uint32_t>(field_of(text, "\nUid:"));
+  const auto gids = numbers<uint32_t>(field_of(text, "\nGid:"));
+  const auto differ = [](const auto& ids) {
+    return ids.empty() || std::ranges::min(ids) != std::ranges::max(ids);
+  };
+  uint64_t permitted = 0;
+  return differ(uids) || differ(gids) || uids.front() == 0 ||
+         !absl::SimpleHexAtoi(field_of(text, "\nCapPrm:"), &permitted) || permitted != 0;
+}
+
 bool gained_privileges(pid_t tid) { return os::auxiliary_value(tid, AT_SECURE).value_or(1) != 0; }
 
 bool may_lock_memory(pid_t pid) {

@@ -53,6 +53,9 @@ ino_t namespace_of(pid_t tid, const char* kind);
 // Whether the program gained privileges when it was executed. True if that cannot be told.
 bool gained_privileges(pid_t tid);
 
+// Whether the thread is root, has a capability, or has more than one user or group id. True if it is gone.
+bool can_drop_rights(pid_t tid);
+
 bool may_lock_memory(pid_t pid);
 bool share_undo_list(pid_t one, pid_t other);
 bool has_own_undo_list(pid_t pid, pid_t tid);  // apart from that of its process's first thread

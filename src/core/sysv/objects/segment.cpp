@@ -96,7 +96,8 @@ void Segment::run(const Call& call, const StepContext& context) {
     add(call.from, 1);
     times_.open(call, context);
     if (!attach->may_fail) times_.succeed(call.from, call.id, status_, context);
-    context.tell(call.from, call.id, Done{static_cast<uint32_t>(header.key), {}, info()});
+    const bool may_write = permits(header, subject.credentials, kRead | kWrite);
+    context.tell(call.from, call.id, Done{static_cast<uint32_t>(header.key), encode(may_write), info()});
   } else if (const auto* mappings = std::get_if<CountMappings>(&call.request)) {
     if (mappings->failed != 0) {
       times_.fail(call.from, mappings->failed, context);

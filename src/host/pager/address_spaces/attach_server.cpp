@@ -151,15 +151,20 @@ void AttachServer::on_result(sysv::CallId call_id, sysv::Result result) {
   const uint64_t pages = pages::page_count(result.segment);
   if (connection != connections_.end() && pages < (uint64_t{1} << kAddressBits) / kPageSize) {
     try {
-      const os::Fd memfd =
-          segments_.hold(result.segment, call.shmid, result.value, !call.read_only, connection->second.uid);
+      // A driver's pin makes no copy in a shared mapping, but that takes a writable descriptor. It gives
+      // nothing away to a caller who could attach writable, now or later.
+      const bool shareable = call.read_only && decode<bool>(result.data) == true &&
+                             !programs::proc::can_drop_rights(call.host_tid);
+      const os::Fd memfd = segments_.hold(result.segment, call.shmid, result.value,
+                                          !call.read_only || shareable, connection->second.uid);
       connection->second.promise = {call.shmid,
                                     call_id,
                                     {.end = pages * kPageSize,
                                      .segment = result.segment.id,
                                      .segment_pages = pages,
-                                     .read_only = call.read_only}};
-      return reply(call.connection, pages * kPageSize, memfd.get());
+                                     .read_only = call.read_only,
+                                     .shareable = shareable}};
+      return reply(call.connection, pages * kPageSize + (shareable ? kShareable : 0), memfd.get());
     } catch (const std::system_error& error) {
       os::warn_sparingly(
           fmt::format("process {} cannot attach segment {}: {}", call.pid, call.shmid, error.what()));

@@ -23,9 +23,11 @@ struct Mapping {
   pages::PageIndex first = 0;  // the page at `start`
   uint64_t segment_pages = 0;  // mremap can grow a mapping past them
   bool read_only = false;
-  bool is_view = false;  // see abi/attach_steps.h; such a mapping is not counted
-  uint64_t view = 0;     // where an attachment's view was put
+  bool shareable = false;  // see kShareable
+  bool is_view = false;    // see abi/attach_steps.h; such a mapping is not counted
+  uint64_t view = 0;       // where an attachment's view was put
 
+  bool is_private() const { return read_only && !shareable; }
   pages::PageRange pages() const { return {first, (end - start) / pages::kPageSize}; }
   pages::PageIndex page_at(uint64_t address) const { return first + (address - start) / pages::kPageSize; }
   uint64_t address_of(pages::PageIndex page) const { return start + (page - first) * pages::kPageSize; }

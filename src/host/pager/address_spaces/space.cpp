@@ -129,7 +129,7 @@ void Space::answer(uint64_t door_page) {
 }
 
 Space::Grant Space::prepare(const Mapping& mapping, PageIndex page, PageRange range, Access access) {
-  const bool writable = access == Access::Write && !mapping.read_only;
+  const bool writable = access == Access::Write && !mapping.is_private();
   if (writable) writable_[mapping.segment].insert(range);
   return {.start = mapping.address_of(range.first),
           .address = mapping.address_of(std::max(page, range.first)),
@@ -211,7 +211,7 @@ PageRange Space::protect(pages::SegmentId segment, PageRange range) {
   bool refused = !is_settled();
   layout_.for_each(segment, [&](const Mapping& mapping) {
     const PageRange part = overlap(range, mapping.pages());
-    if (part.count == 0 || mapping.read_only || !is_settled()) return;
+    if (part.count == 0 || mapping.is_private() || !is_settled()) return;
     const int error = userfault_.protect(mapping.address_of(part.first), part.count * kPageSize);
     refused |= error != 0 && error != ESRCH;
   });

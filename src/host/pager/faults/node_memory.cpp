@@ -42,7 +42,7 @@ void NodeMemory::on_trap(Space& space, const Mapping& mapping, const Trap& trap)
   Fault fault{mapping.segment, mapping.page_at(trap.address), trap.access, trap.thread,
               cookie_for(space, trap.address)};
   fault.process = spaces_.owner(space.id()).pid;
-  if (mapping.read_only && trap.access == Access::Write) {
+  if (mapping.is_private() && trap.access == Access::Write) {
     // The mapping is private, so the store goes to a copy.
     spaces_.complain(space.id(),
                      "a read-only attachment was made writable behind the shim's back; the pages "

@@ -41,9 +41,9 @@ struct PagemapScan {
   uint64_t reported = kIsPresent;
 };
 
-bool has_read_only(Space& space, pages::SegmentId segment) {
+bool has_private_mapping(Space& space, pages::SegmentId segment) {
   bool found = false;
-  space.layout().for_each(segment, [&](const Mapping& mapping) { found |= mapping.read_only; });
+  space.layout().for_each(segment, [&](const Mapping& mapping) { found |= mapping.is_private(); });
   return found;
 }
 
@@ -74,7 +74,7 @@ bool has_private_page(const os::Fd& pagemap, uint64_t start, uint64_t end) {
 
 bool StaleCopies::has_readers(pages::SegmentId segment) const {
   return std::ranges::any_of(segments_.users(segment),
-                             [&](Space* space) { return has_read_only(*space, segment); });
+                             [&](Space* space) { return has_private_mapping(*space, segment); });
 }
 
 StaleCopies::Ticket StaleCopies::before_writing(pages::SegmentId segment,
@@ -162,7 +162,7 @@ void StaleCopies::take_batch(Search& search) {
     search.batch.insert(search.left.extract(search.left.begin()));
   }
   for (Space* space : segments_.users(segment)) {
-    if (has_read_only(*space, segment)) search.readers.push_back(space->id());
+    if (has_private_mapping(*space, segment)) search.readers.push_back(space->id());
   }
 }
 
@@ -224,7 +224,7 @@ bool StaleCopies::look_at(AddressSpaceId id, const Extents& batch) {
   if (space->is_changing()) return false;
   std::vector<Mapping> mappings;
   space->layout().for_each(batch.begin()->first.first, [&](const Mapping& mapping) {
-    if (mapping.read_only) mappings.push_back(mapping);
+    if (mapping.is_private()) mappings.push_back(mapping);
   });
   const auto stale = space->userfault().attempt(
       [process = spaces_.owner(id).host_pid, mappings, batch]() -> std::vector<Mapping> {

@@ -12,7 +12,7 @@ bool has_private_page(const os::Fd& pagemap, uint64_t start, uint64_t end);
 // Deals with the two ways in which a driver that holds a page only to read it can be left with an old copy.
 // Neither can be prevented, since nothing stops a process from holding what it may read.
 // - The I/O hold comes between the count of a read copy's references and the punch. That is reported.
-// - The attachment is read-only, and so a private mapping. For a long I/O hold the kernel gives the process a
+// - The attachment is read-only, and a private mapping. For a long I/O hold the kernel gives the process a
 //   copy of the page, with no fault. Nobody else can take that away, so the process is killed once it is
 //   stale.
 //

@@ -74,7 +74,7 @@ std::optional<uintptr_t> first_read_only(uintptr_t start, size_t length) {
   return std::nullopt;
 }
 
-// A read-only attachment is a private mapping, which the kernel would let the program make writable. Linux
+// The kernel would let the program make a read-only attachment writable. Linux
 // changes what comes before it, and fails there.
 long protect(long number, uintptr_t start, size_t length, int access, int key) {
   if ((access & PROT_WRITE) != 0 && first_read_only(start, length)) {
