@@ -4,6 +4,7 @@
 
 #include "shim/files/devices.h"
 #include "sysv/files/memo.h"
+#include "sysv/files/memo_names.h"
 #include "sysv/files/sighting.h"
 
 namespace keyspan::shim {
