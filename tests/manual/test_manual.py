@@ -85,3 +85,9 @@ def test_every_metric_is_documented():
     counters, gauges = (re.findall(r'\{"(\w+)",', part) for part in source.split('{"gauges",'))
     assert len(counters) > 10 and len(gauges) > 10
     assert unmentioned([f"{name}_total" for name in counters] + gauges, "packaging/man/keyspand.8") == []
+
+
+def test_source_paths_in_the_architecture_exist():
+    named = re.findall(r"`((?:core|host)/[\w./]+)`", (ROOT / "docs/architecture.md").read_text())
+    assert len(named) > 30
+    assert [name for name in named if not any((ROOT / "src" / (name + end)).exists() for end in ["", ".h", ".cpp"])] == []
