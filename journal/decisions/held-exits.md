@@ -38,6 +38,8 @@ The plan was the gate alone, with some way to set a long wait aside.
 - [Last detaches can wait](../bugs/torn-info.md) for a count of segments.
 - The exit bell is gone, and with it the one real semaphore set, which any user could disturb.
 
+One thing broke. `keyspan drain` waits without limit for programs, and so for one whose exit awaited a save that could not end. Such a wait now counts as saving, which has a limit.
+
 ## Tests
 `tests/clients/test_exits.py`, `test_bystanders.py`, and `test_a_dead_agents_programs_are_not_seen_to_end_before_its_lease`.
 

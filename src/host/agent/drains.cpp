@@ -138,7 +138,10 @@ Drains::Json Drains::progress(NodeId node, bool shards_only) {
 
 Drains::Json Drains::last_steps() {
   Json steps{{"has_programs", agent_.has_programs()}, {"is_ending", agent_.is_ending()}};
-  if (agent_.is_saving_last_pages()) steps["saves_confirmed"] = agent_.node().cache().saves_confirmed();
+  const pages::Cache& cache = agent_.node().cache();
+  const bool exit_awaits_save =
+      agent_.server() != nullptr && agent_.server()->holds_exits() && cache.has_unsaved_writes();
+  if (agent_.is_saving_last_pages() || exit_awaits_save) steps["saves_confirmed"] = cache.saves_confirmed();
   return steps;
 }
 
@@ -155,10 +158,10 @@ const char* Drains::last_obstacle(NodeId node, Drain& drain) {
     agent_.broadcast().ask({{"command", "last-steps"}, {"user", 0}}, Headway::kAnswerPatience, take, node);
   }
   if (drain.last_steps.is_null()) return kNoAnswer;
+  if (drain.last_steps.contains("saves_confirmed"))
+    return "its last pages are not being saved, perhaps because their shards wait for machines";
   if (drain.last_steps.value("has_programs", false)) return nullptr;
-  return drain.last_steps.contains("saves_confirmed")
-             ? "its last pages are not being saved, perhaps because their shards wait for machines"
-             : "the council cannot do without it yet, or does not answer";
+  return "the council cannot do without it yet, or does not answer";
 }
 
 void Drains::require_room(NodeId node) {
