@@ -82,7 +82,7 @@ static void nested(void) {
   static unsigned short values[kMany];
   const int other = semget(IPC_PRIVATE, kMany, 0600);
   set = semget(IPC_PRIVATE, kMany, 0600);
-  signal(SIGALRM, post_and_read);
+  sigaction(SIGALRM, &(struct sigaction){.sa_handler = post_and_read}, NULL);
   for (int round = 1; round <= 400; ++round) {
     ring_in(1 + round % 20 * (round % 37));
     REQUIRE(semop(other, (struct sembuf[]){{0, 1, 0}, {kMany - 1, 1, 0}}, 2) == 0);

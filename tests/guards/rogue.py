@@ -272,7 +272,7 @@ def shred(pages):
 
 
 def flood_and_run(seconds):
-    """Asks for costly work again and again, and never waits for an answer."""
+    """Asks for costly work again and again, from many threads."""
     size = 1 << 40
     address = c("shmat", c("shmget", 0, size, 0o600), 0, 0)
     assert address > 0

@@ -146,7 +146,7 @@ def test_a_backlog_of_wide_calls(site):
     assert "frozen" not in site.log()
 
 
-def test_a_flood_of_abandoned_requests(site):
+def test_a_flood_of_costly_requests(site):
     site.rogue("flood_and_run(6)")
     site.assert_unharmed()
 

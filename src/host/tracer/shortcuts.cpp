@@ -1,8 +1,6 @@
 #include "tracer/shortcuts.h"
 
-#include <asm/hwcap2.h>
 #include <elf.h>
-#include <sys/auxv.h>
 #include <sys/user.h>
 
 #include <utility>
@@ -67,7 +65,7 @@ void Shortcuts::open(pid_t thread, uint64_t address, uint32_t number, uint64_t e
     } code{};
     const bool fits = peek(thread, move - 1, &code, sizeof(code)) && code.instruction == site.original &&
                       (code.prefix & 0xf1) != 0x41;  // which would name another register
-    if (fits && (getauxval(AT_HWCAP2) & HWCAP2_FSGSBASE) != 0)
+    if (fits)
       site.detour = make_detour(thread, address, site.original, entry);
   }
   if (site.detour == 0 || site.is_open) return;

@@ -1,6 +1,6 @@
-// A call leaves some signals unblocked because they have no handler, and another thread may set one
-// meanwhile. So a handler that is set among threads gets a guard, which holds its signal back until the call
-// is over. The program sees only its own handlers.
+// A call of several steps, such as shmat, blocks only signals that have a handler, and another thread may set
+// one meanwhile. So a handler that is set among threads gets a guard, which holds its signal back until the
+// call is over. The program sees only its own handlers.
 
 #include <ucontext.h>
 

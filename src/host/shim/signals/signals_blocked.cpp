@@ -14,7 +14,7 @@ constexpr SignalSet kSentToProcesses =
                                  signal_bit(SIGBUS) | signal_bit(SIGFPE) | signal_bit(SIGKILL) |
                                  signal_bit(SIGSEGV) | signal_bit(SIGSTKFLT) | signal_bit(SIGSTOP));
 
-// Every call blocks these. No program can block the first two through libc, and none that runs on blocks the
+// These are always blocked. No program can block the first two through libc, and none that runs on blocks the
 // third.
 constexpr SignalSet kSignOfCall = signal_bit(__SIGRTMIN) | signal_bit(__SIGRTMIN + 1) | signal_bit(SIGFPE);
 
@@ -80,17 +80,12 @@ SignalSet with_default_action(SignalSet signals) {
 
 // A signal for the process is aimed at its first thread, and SIGCHLD at the thread that forked.
 SignalsBlocked::SignalsBlocked() {
+  SignalSet ignored = 0;
   if (!is_single_threaded()) {
     const SignalSet aimed_here = raw(SYS_gettid) == raw(SYS_getpid) ? kSentToProcesses : signal_bit(SIGCHLD);
-    ignored_ = those(aimed_here & open_under(block(0)), stays_ignored);
+    ignored = those(aimed_here & open_under(block(0)), stays_ignored);
   }
-  before_ = block(~ignored_);
-}
-
-void SignalsBlocked::review() {
-  const SignalSet still = those(ignored_, stays_ignored);
-  if (still != ignored_) block(ignored_ & ~still);
-  ignored_ = still;
+  before_ = block(~ignored);
 }
 
 SignalsBlocked::SignalsBlocked(OnlyHandled) : before_(block(~without_handler(open_under(block(0))))) {}

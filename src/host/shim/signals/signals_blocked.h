@@ -45,11 +45,7 @@ class SignalsBlocked {
 
   SignalSet before() const { return before_; }
 
-  // Blocks the signals that another thread has stopped ignoring. For the end of a sleep.
-  void review();
-
  private:
-  SignalSet ignored_ = 0;  // left unblocked
   SignalSet before_ = 0;
 };
 
