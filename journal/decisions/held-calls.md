@@ -42,10 +42,25 @@ init decides, and the server is on every call's path.
 - **A lost agent** fails the ioctl with ECONNABORTED, and the shim kills its process there.
 - **A call that only reads** is dropped when its thread is killed, so it does not put off the death.
 
+## Cost
+`bench/run semop --on keyspan --seconds 2`, in turn on four cores of a guest whose load average was 30. Times are µs.
+
+| A lone `semop` | p50 | p99 |
+|---|---|---|
+| 0.5.0 | 98; 101 | 688; 856 |
+| held | 130; 91 | 897; 473 |
+
+The noise is larger than the difference, and neither side could poll much. On an idle machine 0.5.0 took 53 µs, because its caller polled. A held caller cannot, and the toy server's
+figures suggest 75 to 80 µs.
+
+A `semop` with its operations on the stack now takes its thread two system calls, `gettid` and the ioctl. The agent makes two reads of `/dev/fuse`, of which the second finds nothing,
+one look at the door, one BPF run and one write. A claim adds a read. Those are counted from the code.
+
 ## What is not held
 - `shmat`, `shmdt` and a thread's first call take several steps, and still block signals. So the handlers' guards stay, and a worker can still take a signal there.
 - `shmdt` is held only from just after its `munmap`. Counting the detach first would leave a mapping that the pager no longer guards. A stop in that gap is still covered by the
   home's question about mappings.
+- Until its agent has read the ioctl, only SIGKILL ends a traced thread. Other fatal signals wait for the agent.
 - `pthread_cancel` can act as `msgrcv` returns a message, as it can in glibc before 2.41. Here that gap is a round trip long.
 
 ## Wrong guesses

@@ -7,6 +7,7 @@ import contextlib
 import ctypes
 import errno
 import fcntl
+import functools
 import mmap
 import os
 import random
@@ -20,7 +21,7 @@ import time
 
 PAGE = 4096
 IPC_RMID, SHM_RDONLY = 0, 0o10000
-DEVICE, GUARD, ATTACH, MAPPED, CANCEL, ZERO = range(6)
+DEVICE, GUARD, ATTACH, MAPPED, CANCEL, ZERO, CLEAR_LOST = range(7)
 PRIVATE = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | 0x4000  # MAP_NORESERVE
 READ_WRITE = mmap.PROT_READ | mmap.PROT_WRITE
 DOOR_SIZE, FIRST_LISTING = 88 * PAGE, 5 * PAGE
@@ -143,6 +144,23 @@ def request(verb, id=0, flags=0, address=0, length=0, token=bytes(16)):
     return struct.pack("IiiIQQ16sQ", verb, id, flags, 0, address, length, token, 0)
 
 
+@functools.cache
+def own_slot():
+    """Of a process in which one thread has made a call."""
+    with open("/proc/self/maps") as maps:
+        return next(int(line.split("-")[0], 16) for line in maps if "keyspan-slot" in line)
+
+
+def call_pager(data):
+    """Submits Op::Pager through the shim's slot and call file, and returns the result."""
+    ticket, op, call_file = 1, 22, 1023
+    for offset, part in (0, bytes([ticket])), (40, struct.pack("I52x", op)), (128, data):
+        ctypes.memmove(own_slot() + offset, part, len(part))
+    result = kernel("ioctl", call_file, 0x8010EB00 | ticket, ctypes.create_string_buffer(16)) - (1 << 30)
+    assert result in (0, -errno.EACCES, -errno.EAGAIN), result
+    return result
+
+
 class Pager:
     """One connection to the pager."""
 
@@ -152,6 +170,8 @@ class Pager:
 
     def ask(self, verb, send=(), **fields):
         """The reply's value and descriptor. No value means that the agent hung up."""
+        if verb in (ZERO, CLEAR_LOST):
+            return call_pager(request(verb, token=self.token, **fields)), None
         try:
             socket.send_fds(self.peer, [request(verb, token=self.token, **fields)], send)
             reply, descriptors, _, _ = socket.recv_fds(self.peer, 256, 1)
@@ -330,7 +350,7 @@ def random_requests(seed, count):
         return draw.choice([0, 1, PAGE, 9 * PAGE, place(), pager.door, 1 << 47, (1 << 64) - PAGE, draw.getrandbits(64)])
 
     for _ in range(count):
-        verb = draw.choice([ATTACH, ATTACH, MAPPED, MAPPED, CANCEL, ZERO, ZERO, 6])
+        verb = draw.choice([ATTACH, ATTACH, MAPPED, MAPPED, CANCEL, ZERO, ZERO, CLEAR_LOST])
         address = draw.choice([place(), place(), wild()])
         flags = draw.choice([0, SHM_RDONLY, draw.getrandbits(31)])
         value, descriptor = pager.ask(verb, id=draw.choice(segments), flags=flags, address=address, length=wild())
