@@ -65,8 +65,7 @@ void Shortcuts::open(pid_t thread, uint64_t address, uint32_t number, uint64_t e
     } code{};
     const bool fits = peek(thread, move - 1, &code, sizeof(code)) && code.instruction == site.original &&
                       (code.prefix & 0xf1) != 0x41;  // which would name another register
-    if (fits)
-      site.detour = make_detour(thread, address, site.original, entry);
+    if (fits) site.detour = make_detour(thread, address, site.original, entry);
   }
   if (site.detour == 0 || site.is_open) return;
   const Jump out = jump(move + sizeof(Jump), site.detour);

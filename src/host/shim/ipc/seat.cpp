@@ -143,7 +143,8 @@ bool ask_for_slot(Seat& seat, const programs::Hello& hello, Need need) {
   seat.pid_count = welcome.pid_count;
   seat.slot = map_slot(descriptors[0], sizeof(Slot) + welcome.limits.capacity);
   seat.exit_word.arm(descriptors[1]);
-  if (seat.slot == nullptr) {
+  if (seat.slot == nullptr || descriptors[1] < 0) {
+    unmap(seat);
     if (essential) warn(kShortage);
     return false;
   }
