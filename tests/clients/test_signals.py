@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from localcluster import BIN, BareKernel, LocalCluster, eventually, run_checked
-from support import program_of, state
+from support import program_of, runs_no_further, state
 
 PROGRAMS = [BIN.parent / "tests/clients" / name for name in ["pestered", "pestered-static"]]
 every_program = pytest.mark.parametrize("program", PROGRAMS, ids=lambda path: path.name)
@@ -183,7 +183,7 @@ def test_a_signal_kills_a_program_that_waits_for_the_agent(patient_node, call, l
         waits = ("47", "16", "-1")  # recvmsg, ioctl, and a page fault
         eventually(lambda: Path(f"/proc/{pid}/syscall").read_text().split()[0] in waits, what="the call to wait")
         os.kill(pid, number)
-        eventually(lambda: not Path(f"/proc/{pid}").exists(), patience=10, what="the program to end")
+        eventually(lambda: runs_no_further(pid), patience=10, what="the program to end")
     finally:
         patient_node.drill("resume", 0)
     assert runner.wait(60) == -number
