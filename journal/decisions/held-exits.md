@@ -40,11 +40,25 @@ The plan was the gate alone, with some way to set a long wait aside.
 
 One thing broke. `keyspan drain` waits without limit for programs, and so for one whose exit awaited a save that could not end. Such a wait now counts as saving, which has a limit.
 
+## A pin of its own
+A release waits for ever for a pinned page, and a driver's pin ends only when its owner's files close. So the first version made such a process unkillable. The kernel names no owner.
+A process that maps the segment now stops waiting after 2 s, once every other save is confirmed, if it has a device open or the page has only a plain reference, as from a pipe. Disk transfers end by themselves, so they are still awaited.
+
+## Cost
+A fork, exit and wait, on 3 local nodes and 4 cores of a machine at a load of 70, in two runs of 500. The runs also differ by the other changes since 0.5.0.
+
+| µs | 0.5.0 | now |
+|---|---|---|
+| no segment | 696, 708 | 766, 908 |
+| a segment attached | 1,918, 2,074 | 3,546, 4,070 |
+
+A child with a segment asks for a slot as it starts, to get its word. So does a program whose process kept adjustments through `exec`, which a file in the run directory tells it.
+
 ## Tests
 `tests/clients/test_exits.py`, `test_bystanders.py`, and `test_a_dead_agents_programs_are_not_seen_to_end_before_its_lease`.
 
 ## What is left
-- **bare-exit-holds-others.** A process with no word waits at the gate. That is one that has made no call since its `exec`, a static program's child that has made none, one whose calling threads have all ended,
+- **bare-exit-holds-others.** A process with no word waits at the gate. That is a static one that has made no call since its `fork` or `exec`, one whose calling threads have all ended,
   and one that has called `mlockall`, has its own seccomp filter, or has a robust list that is not glibc's.
 - In the probes, Linux 6.12 and earlier dropped the record of a last thread that was killed just as it began to exit by itself. If no other thread has a word, that end is not held, and the agent hears of it from the pidfd.
 - An `exec` from a thread with no word is not held. The homes' [inquiries](ordering-ends.md) still cover it.

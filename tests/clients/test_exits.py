@@ -82,6 +82,19 @@ def test_a_held_exit_holds_no_other_after_mlockall(world):
     assert neighbour.is_seen_to_end(1)
 
 
+def test_a_lock_that_was_kept_through_exec_holds_no_other_exit(world):
+    id, victim, neighbour = world.set(1), world.victim, world.spawn(VICTIM)
+    assert victim(f"semop({id}, {HOLD}), os.dup2(link.fileno(), 1)") == (0, 1)
+    assert victim("""os.execv('/bin/sh', ['sh', '-c', 'exec perl -e "syswrite STDOUT, qq(7).chr 10; sleep"'])""") == 7
+    world.machines.drill("cut", VICTIM)
+    victim.kill_unseen()
+    eventually(lambda: WHY_IT_WAITS in victim.errors.read_text())
+    assert neighbour("os.system('true')") == 0
+    assert not victim.is_seen_to_end()
+    world.machines.drill("heal")
+    assert (victim.result(), world.observer(f"semctl({id}, GETVAL)")) == ("ended", 1)
+
+
 def test_an_exec_is_not_seen_before_its_detach(world):
     id, neighbour = world.segment(), world.spawn(VICTIM)
     assert world.victim(f"shmat({id})") == 0

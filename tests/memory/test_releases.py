@@ -128,3 +128,15 @@ def test_a_store_that_was_killed_as_it_waited_puts_no_page_at_risk(waiting):
     waiting.drill("crash", NODE)
     assert holder.ask("take-back", 0) == 0
     assert Puppet(waiting, 1).ask("load", 5) == 42
+
+
+def test_an_exit_does_not_wait_for_a_pin_that_only_it_can_free(waiting):
+    writer = Puppet(waiting, NODE)
+    assert writer.ask("lend", 5) == 1
+    assert writer.ask("store", 5, 7) == writer.ask("store", 100, 7) == 7
+    os.kill(host_pid(writer.process, BIN / "memory_puppet"), signal.SIGKILL)
+    assert writer.process.wait(60) == -signal.SIGKILL
+    assert "the pin may be its own" in (waiting.directory / f"node{NODE}/log").read_text()
+    waiting.drill("crash", NODE)
+    reader = Puppet(waiting, 0)
+    assert [reader.ask("load", page) for page in (5, 100)] == [7, 7]

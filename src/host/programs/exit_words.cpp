@@ -1,9 +1,12 @@
 #include "programs/exit_words.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
+
+#include "abi/undo_marks.h"
 
 namespace keyspan::programs {
 namespace {
@@ -17,12 +20,17 @@ constexpr Duration kLongestWait = 100ms;
 
 }  // namespace
 
-ExitWords::ExitWords(os::EventLoop& loop, Lives& lives)
+ExitWords::ExitWords(os::EventLoop& loop, Lives& lives, const std::filesystem::path& run_dir)
     : Mount(loop),
       File(*this, kName, FOPEN_NOFLUSH),
       loop_(loop),
       lives_(lives),
-      opened_(open(kName, O_RDONLY)) {}
+      opened_(open(kName, O_RDONLY)),
+      marks_(run_dir / kUndoMarks) {
+  std::filesystem::remove_all(marks_);
+  std::filesystem::create_directory(marks_);
+  std::filesystem::permissions(marks_, std::filesystem::perms{0711});
+}
 
 void ExitWords::on_read(fuse::Request request, uint64_t, uint32_t size) {
   if (size != kPageSize) return fail(request.id, EINVAL);
@@ -43,6 +51,10 @@ void ExitWords::look_at(int32_t pid, Time now) {
     return;
   }
   held.has_begun = true;
+  if (lives_.may_have_adjustments(pid)) {
+    const std::filesystem::path mark = marks_ / std::to_string(pid);
+    departure == proc::Departure::Exec ? mknod(mark.c_str(), S_IFREG, 0) : unlink(mark.c_str());
+  }
   lives_.hold_departure(pid, departure, [this, pid] { release(pid); });
 }
 

@@ -15,7 +15,7 @@ namespace keyspan::programs {
 class ExitWords final : fuse::Mount, fuse::File {
  public:
   // Throws std::system_error.
-  ExitWords(os::EventLoop& loop, Lives& lives);
+  ExitWords(os::EventLoop& loop, Lives& lives, const std::filesystem::path& run_dir);
 
   int descriptor() const { return opened_.get(); }  // for programs to map
   bool holds(int32_t pid) const { return held_.contains(pid); }
@@ -43,6 +43,7 @@ class ExitWords final : fuse::Mount, fuse::File {
   os::EventLoop& loop_;
   Lives& lives_;
   const os::Fd opened_;
+  const std::filesystem::path marks_;  // see abi/undo_marks.h
   absl::btree_map<int32_t, Held> held_;
   Time next_look_ = kNever;
   bool has_let_go_ = false;

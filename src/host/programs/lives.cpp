@@ -131,6 +131,11 @@ void Lives::hold_departure(int32_t pid, proc::Departure departure, std::function
   holds_.when_free(pid, std::move(let_go));
 }
 
+bool Lives::may_have_adjustments(int32_t pid) {
+  const Process* process = find_by_pid(pid);
+  return process != nullptr && caller_.may_have_adjustments(process->undo);
+}
+
 void Lives::report_departure(ProcessId id) {
   for (ProcessObserver* observer : observers_) observer->on_departure(id);
 }

@@ -59,6 +59,7 @@ class Lives {
 
   // The same as hold_exit(), for an exit or exec that is held before it has given up its memory.
   void hold_departure(int32_t pid, proc::Departure departure, std::function<void()> let_go);
+  bool may_have_adjustments(int32_t pid);
   bool holds_any() const { return !holds_.empty(); }
 
   // Exits come to hold_exit() one at a time. When one has waited a moment, this starts those behind it.

@@ -51,7 +51,7 @@ class Server::Parts final : public os::Task {
         lives(loop, caller, pids, namespaces),
         dispatcher(loop, caller, lives, settings.limits, namespaces.proc,
                    [this] { return door_.catch_up(); }),
-        exit_words(loop, lives),
+        exit_words(loop, lives, run_dir),
         signal_relay(loop, namespaces.pid),
         ipc_namespace_(proc::namespace_of(gettid(), "ipc")),
         door_(loop, run_dir / kSocketName, [this](int socket, const Hello& hello) { greet(socket, hello); }) {

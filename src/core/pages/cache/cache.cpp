@@ -246,6 +246,7 @@ bool Cache::has_unsaved_writes() const {
 }
 
 uint64_t Cache::pages_to_hand_back() const { return parts_->outbox.pages_to_hand_back(); }
+bool Cache::has_unconfirmed_saves() const { return parts_->outbox.unsaved_bytes() != 0; }
 uint64_t Cache::saves_confirmed() const { return parts_->outbox.confirmations(); }
 
 void Cache::save_writes(std::function<void()> done) {

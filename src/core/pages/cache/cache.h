@@ -115,6 +115,7 @@ class Cache final : public ShardClient {
 
   // Rises for as long as saving gets anywhere.
   uint64_t saves_confirmed() const;
+  bool has_unconfirmed_saves() const;
 
   // Saves everything written so far and gives back the write rights. Waits for Memory::deaths_committed.
   void save_writes(std::function<void()> done);

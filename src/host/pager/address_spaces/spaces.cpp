@@ -24,6 +24,7 @@ constexpr size_t kFewChanges = 16;
 // A survey takes microseconds for each mapping, so a turn of the loop begins none after this long.
 constexpr Duration kLongestTurn = 20ms;
 constexpr int kMaxComplaints = 3;
+constexpr Duration kWaitForOwnPin = 2s;
 
 // Of one process. It needs a second only if another process keeps its old memory through an exec.
 constexpr int kMaxGuards = 8;
@@ -405,11 +406,30 @@ void Spaces::on_leaving(programs::ProcessId process, sysv::KeySpaceId space, boo
     for (const Mapping& run : find(bound->second)->layout().runs())
       wiring_.cache->on_unmapped(owner(bound->second).pid, run.segment);
   }
-  exiting_[space].push_back(saving);
+  const auto hold = std::make_shared<programs::ExitHold>(saving);
+  leavers_[process] = {wiring_.now(), hold};
+  exiting_[space].push_back(hold);
+}
+
+void Spaces::excuse_leavers(pages::SegmentId segment, bool by_driver) {
+  for (auto& [process, leaver] : leavers_) {
+    const auto bound = by_process_.find(process);
+    const std::shared_ptr<programs::ExitHold> saving = leaver.saving.lock();
+    if (!saving || bound == by_process_.end() || wiring_.now() - leaver.since < kWaitForOwnPin ||
+        !find(bound->second)->layout().maps(segment) || wiring_.cache->has_unconfirmed_saves())
+      continue;
+    leaver.since = wiring_.now();
+    const Owner& who = owner(bound->second);
+    if (by_driver && !programs::proc::has_device_open(who.host_pid)) continue;
+    spdlog::warn("process {} leaves segment {} before a pinned page is saved, since the pin may be its own",
+                 who.pid, segments_.shmid(segment));
+    saved_.push_back(std::move(*saving));
+  }
 }
 
 void Spaces::on_departure(programs::ProcessId process) {
   owners_.erase(process);
+  leavers_.erase(process);
   const auto bound = by_process_.find(process);
   if (bound == by_process_.end() || find(bound->second)->userfault().state().users != 1) return;
   detach_all(entries_.at(bound->second), Ending::Unseen);
@@ -418,6 +438,7 @@ void Spaces::on_departure(programs::ProcessId process) {
 void Spaces::on_exit(programs::ProcessId process) {
   leave(process, Ending::Unseen);
   owners_.erase(process);
+  leavers_.erase(process);
 }
 
 void Spaces::on_notice() {
@@ -492,6 +513,7 @@ void Spaces::end() {
   entries_.clear();
   by_process_.clear();
   owners_.clear();
+  leavers_.clear();
   exiting_.clear();
   saved_.clear();
   per_user_.clear();

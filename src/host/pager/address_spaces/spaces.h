@@ -60,6 +60,11 @@ class Spaces final : public programs::ProcessObserver {
   void poll();
   Time next_deadline() const;
 
+  // A page of the segment stays pinned, `by_driver` or by a plain reference. The kernel does not say for
+  // whom, and a process's own pin may end only as its files close. So one that could own it leaves without
+  // that save.
+  void excuse_leavers(pages::SegmentId segment, bool by_driver);
+
   // Finds the ends that nobody reported, and retries what had to wait.
   void sweep();
 
@@ -100,6 +105,11 @@ class Spaces final : public programs::ProcessObserver {
     absl::flat_hash_set<uint64_t> put_off;  // the pages at which threads have faulted
   };
 
+  struct Leaver {
+    Time since;
+    std::weak_ptr<programs::ExitHold> saving;
+  };
+
   AddressSpaceId next_id();
   Entry& insert(std::unique_ptr<Space> space, const Owner& owner, Maker maker);
   bool has_room(const Maker& maker);
@@ -135,6 +145,7 @@ class Spaces final : public programs::ProcessObserver {
   absl::flat_hash_map<sysv::KeySpaceId, std::vector<programs::ExitHold>>
       exiting_;  // their release is yet to begin
   std::vector<programs::ExitHold> saved_;
+  absl::flat_hash_map<programs::ProcessId, Leaver> leavers_;
   absl::node_hash_map<AddressSpaceId, Entry> entries_;
   absl::flat_hash_map<programs::ProcessId, AddressSpaceId> by_process_;
   absl::flat_hash_set<programs::ProcessId> owners_;  // processes whose writes may be unsaved

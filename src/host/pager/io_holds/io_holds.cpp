@@ -177,6 +177,7 @@ pages::Busy IoHolds::note(const Leaving& leaving, const Found& found) {
     Wait& wait = waits_.try_emplace(key, Wait{now}).first->second;
     if (leaving.reason != Leaving::Reason::Chosen) wait.wanted = std::min(wait.wanted, now);
     wait.recalled |= leaving.reason == Leaving::Reason::Recalled;
+    wait.held_for_io = found.held_for_io.has(place);
     const Duration waited = now - (wait.wanted == kNever ? wait.since : wait.wanted);
     busy.retry = std::min(busy.retry, retry_after(waited));
     if (!found.held_for_io.has(place)) start_drain(waited);
@@ -219,7 +220,9 @@ void IoHolds::sweep() {
   const Time now = wiring_.now();
   absl::erase_if(reported_, [&](const auto& entry) { return entry.second < now - kBetweenReports; });
   for (const auto& [key, wait] : waits_) {
-    if (wait.wanted > now - kFirstReport || reported_.contains(key.first)) continue;
+    if (wait.wanted > now - kFirstReport) continue;
+    spaces_.excuse_leavers(key.first, wait.held_for_io);
+    if (reported_.contains(key.first)) continue;
     report(key.first, fmt::format("{} for page {}, which is pinned",
                                   wait.recalled ? "another machine waits" : "releases wait", key.second));
   }

@@ -51,6 +51,7 @@ class IoHolds {
     Time since;
     Time wanted = kNever;  // by another node or a release
     bool recalled = false;
+    bool held_for_io = false;
   };
 
   struct Found {

@@ -8,12 +8,14 @@
 
 #include <cstdarg>
 
+#include "abi/undo_marks.h"
 #include "shim/ipc/seat.h"
 #include "shim/memory/segment_door.h"
 #include "shim/process/process.h"
 #include "shim/runtime/agent.h"
 #include "shim/runtime/bad_pointers.h"
 #include "shim/runtime/next.h"
+#include "shim/runtime/numbered_path.h"
 #include "shim/runtime/own_memory.h"
 #include "shim/signals/signals_blocked.h"
 
@@ -26,12 +28,21 @@ KS_NEXT(pthread_create, int(pthread_t*, const pthread_attr_t*, void* (*)(void*),
 KS_NEXT(_Fork, pid_t())
 KS_NEXT(clone, int(Body*, void*, int, void*, ...))
 
-// With a seat comes an exit word, at which its detaches can wait.
-void start_forked_child() {
-  note_fork(0);
-  if (!is_guarded() || may_have_own_filter()) return;
+// One comes with a seat.
+void get_exit_word() {
+  if (may_have_own_filter()) return;
   const SignalsBlocked blocked;
   take_seat(Need::Optional);
+}
+
+void start_forked_child() {
+  note_fork(0);
+  if (is_guarded()) get_exit_word();
+}
+
+__attribute__((constructor)) void inherit_undo() {
+  const NumberedPath mark(programs::kUndoMarksPath, static_cast<pid_t>(raw(SYS_getpid)), "");
+  if (marked(SYS_access, mark.text, F_OK) == 0) get_exit_word();
 }
 
 __attribute__((constructor)) void watch_forks() {
