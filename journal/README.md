@@ -178,6 +178,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md), and an accoun
 | [blocked-hides-own](bugs/blocked-hides-own.md) | `keyspan blocked` hid a user's own sleeping process |
 | [blocked-misreads-msgrcv](bugs/blocked-misreads-msgrcv.md) | `keyspan blocked` showed a MSG_EXCEPT receiver as waiting for the type that it refuses |
 | [call-backlog-expels](bugs/call-backlog-expels.md) | A backlog of costly calls got a healthy node expelled |
+| [cancel-loses-message](bugs/cancel-loses-message.md) | A cancelled thread loses the message that it was receiving |
 | [capacity-after-restarts](bugs/capacity-after-restarts.md) | After a rolling restart, a segment that had fitted gave SIGBUS |
 | [claimed-name-dead-for-ever](bugs/claimed-name-dead-for-ever.md) | A semaphore's name was refused for ever after its node restarted |
 | [claimed-semaphore-seen-wrongly](bugs/claimed-semaphore-seen-wrongly.md) | A program without the shim was told that another node's semaphore did not exist |
@@ -292,6 +293,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md), and an accoun
 | [inline-calls-keep-eintr](bugs/inline-calls-keep-eintr.md) | A dynamic program's inline calls gave EINTR again and again |
 | [ipcrm-splits-named-lock](bugs/ipcrm-splits-named-lock.md) | ipcrm -a unlinked named semaphores |
 | [ipcs-bars-shmat](bugs/ipcs-bars-shmat.md) | One ipcs stopped every shmat of a segment whose processes kept forking |
+| [jump-loses-large-message](bugs/jump-loses-large-message.md) | A handler that jumps out of `msgrcv` loses a large message |
 | [just-frozen-takes-message](bugs/just-frozen-takes-message.md) | A thread that had only just been frozen took a message |
 | [key-owned-by-user](bugs/key-owned-by-user.md) | The agent accepted a cluster key that an ordinary user owned |
 | [kill-eagain](bugs/kill-eagain.md) | kill gave EAGAIN while the target's node lost its programs |
@@ -324,6 +326,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md), and an accoun
 | [lost-wakeup](bugs/lost-wakeup.md) | A futex sleeper on another node was never woken |
 | [map-patience-not-paced](bugs/map-patience-not-paced.md) | In a large cluster, a member that got no map was given up sooner than the manual says |
 | [metric-counts-no-access](bugs/metric-counts-no-access.md) | `lost_page_faults_total` rose with no access |
+| [mlockall-counts-views](bugs/mlockall-counts-views.md) | `mlockall` counts each writable attachment twice |
 | [mount-test-flake](bugs/mount-test-flake.md) | A test of mounts failed when another test ended |
 | [moved-process-unfenced](bugs/moved-process-unfenced.md) | A process that changed cgroup ran on after its undo was applied |
 | [mpi-misses-free](bugs/mpi-misses-free.md) | MPI libraries did not hear that `free` had unmapped a buffer |

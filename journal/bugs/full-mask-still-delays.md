@@ -9,4 +9,4 @@ So the worker waits half a second for the first thread to take each signal.
 
 **Fixed** by that change. Before it, a worker that did not wait would [take the first thread's signals](futex-wait-takes-others-eintr.md).
 
-**Test.** `test_nor_if_that_thread_computes` in `clients.word_waits`.
+**Test.** `test_nor_if_that_thread_computes` in `clients.word_waits`. Counting ticks in a second depended on the host's speed, so it counts how often the worker sleeps in one wait. That is about 2,008 times with the bug, and the test allows 99.

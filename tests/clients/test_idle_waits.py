@@ -145,3 +145,25 @@ print(open("/proc/self/maps").read().count("/SYSV"))
 {removal}
 print(open("/proc/self/maps").read().count("/SYSV"))"""
     assert cluster.run(0, [sys.executable, "-c", script]).stdout.split() == ["2", "0"]
+
+
+LOCKER = """#include <stdio.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/shm.h>
+#include <unistd.h>
+int main(void) {
+  const long limit = 8 << 20;
+  long pages;
+  if (setrlimit(RLIMIT_MEMLOCK, &(struct rlimit){limit, limit}) || setuid(65534)) return 1;
+  shmdt(shmat(shmget(IPC_PRIVATE, 1, 0600), 0, 0));
+  if (fscanf(fopen("/proc/self/statm", "r"), "%ld", &pages) != 1) return 1;
+  if (shmat(shmget(IPC_PRIVATE, (limit - pages * 4096) * 3 / 4, 0600), 0, 0) == (void*)-1) return 1;
+  printf("%d", mlockall(MCL_CURRENT));
+}"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: mlockall-counts-views")
+def test_mlockall_counts_an_attachment_once(cluster, tmp_path):
+    run_checked(["gcc", "-x", "c", "-", "-o", tmp_path / "user"], input=LOCKER)
+    assert cluster.run(0, [tmp_path / "user"]).stdout == "0"

@@ -189,6 +189,21 @@ def test_a_signal_kills_a_program_that_waits_for_the_agent(patient_node, call, l
     assert runner.wait(60) == -number
 
 
+@pytest.mark.parametrize("call", ["shmat", "kill"])
+def test_sigterm_kills_a_held_static_program_once_the_agent_goes_on(patient_node, call):
+    runner = patient_node.start(0, [f"{SLEEPER}-static", call], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    runner.stdout.readline()
+    pid = program_of(runner)
+    patient_node.drill("pause", 0)
+    try:
+        print(file=runner.stdin, flush=True)
+        eventually(lambda: Path(f"/proc/{pid}/syscall").read_text().startswith("16 "), what="the call's ioctl")
+        os.kill(pid, signal.SIGTERM)
+    finally:
+        patient_node.drill("resume", 0)
+    assert runner.wait(60) == -signal.SIGTERM
+
+
 @pytest.mark.parametrize("linking", ["", "-static"])
 @pytest.mark.parametrize("lock", ["flock", "fcntl"])
 def test_an_alarm_ends_the_wait_for_a_file_lock_while_the_agent_is_silent(patient_node, key, tmp_path, lock, linking):

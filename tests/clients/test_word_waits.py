@@ -4,7 +4,7 @@ import subprocess
 import time
 
 import pytest
-from localcluster import eventually, run_checked
+from localcluster import run_checked
 from test_escapes import DYNAMIC
 
 WAITERS = [DYNAMIC.with_name(name) for name in ("word-waiter", "word-waiter-static")]
@@ -29,10 +29,13 @@ def test_no_signal_is_held_back_for_a_first_thread_that_blocks_them_all(cluster)
 
 
 def test_nor_if_that_thread_computes(cluster, tmp_path):
-    """Once the worker waits, it should get 20 ticks in a second. A slow machine only needs more tries."""
-    source = """#include <linux/futex.h>
+    """A wait that holds a signal back pauses thousands of times. Unlike the delay, that count is the same on a slow machine."""
+    source = """#include <errno.h>
+#include <linux/futex.h>
 #include <pthread.h>
 #include <signal.h>
+#include <stdio.h>
+#include <sys/resource.h>
 #include <sys/shm.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
@@ -40,12 +43,16 @@ def test_nor_if_that_thread_computes(cluster, tmp_path):
 #include <unistd.h>
 volatile int ticks, is_masked;
 void count(int signal) { ++ticks; }
-long milliseconds(void) { struct timespec now; clock_gettime(CLOCK_MONOTONIC, &now); return now.tv_sec * 1000 + now.tv_nsec / 1000000; }
+long sleeps(void) { struct rusage usage; getrusage(RUSAGE_THREAD, &usage); return usage.ru_nvcsw; }
 void* work(void* word) {
   while (!is_masked) syscall(SYS_futex, word, FUTEX_WAIT, 0, &(struct timespec){0, 1000000});
   setitimer(ITIMER_REAL, &(struct itimerval){{0, 50000}, {0, 50000}}, 0);
-  for (const long end = milliseconds() + 1000; milliseconds() < end;) syscall(SYS_futex, word, FUTEX_WAIT, 0, &(struct timespec){1, 0});
-  _exit(ticks);
+  for (int interrupted = 0; interrupted < 20;) {
+    const long before = sleeps();
+    interrupted += syscall(SYS_futex, word, FUTEX_WAIT, 0, &(struct timespec){600, 0}) != 0 && errno == EINTR;
+    dprintf(1, "%ld ", sleeps() - before);
+  }
+  _exit(ticks < 20);
 }
 int main(void) {
   sigaction(SIGALRM, &(struct sigaction){.sa_handler = count}, 0);
@@ -53,8 +60,9 @@ int main(void) {
   syscall(SYS_rt_sigprocmask, SIG_SETMASK, &(long){-1}, 0, sizeof(long));
   for (;;) is_masked = 1;
 }"""
-    run_checked(["gcc", "-static", "-x", "c", "-", "-o", tmp_path / "user"], input=source)
-    eventually(lambda: cluster.run(0, [tmp_path / "user"], check=False).returncode >= 18, patience=600)
+    run_checked(["gcc", "-static", "-D_GNU_SOURCE", "-x", "c", "-", "-o", tmp_path / "user"], input=source)
+    sleeps = [int(count) for count in cluster.run(0, [tmp_path / "user"]).stdout.split()]
+    assert len(sleeps) >= 20 and max(sleeps) < 100
 
 
 def missed_rounds(cluster, linking, kind):

@@ -1,0 +1,89 @@
+"""A message that has left its queue reaches its receiver, however that thread leaves msgrcv."""
+
+import pytest
+from localcluster import BareKernel, LocalCluster, run_checked
+
+JUMPER = """#include <setjmp.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/msg.h>
+#include <unistd.h>
+struct { long type; char text[65536]; } message;
+sigjmp_buf back;
+volatile int is_armed, round_number, lost;
+void jump(int signal) { if (is_armed) siglongjmp(back, 1); }
+int main(int argc, char** argv) {
+  const int queue = msgget(IPC_PRIVATE, 0600), size = atoi(argv[1]);
+  signal(SIGALRM, jump);
+  for (; round_number < 300; ++round_number) {
+    message.type = 1;
+    if (msgsnd(queue, &message, size, 0)) return 1;
+    message.type = 0;
+    if (!sigsetjmp(back, 1)) {
+      is_armed = 1;
+      ualarm(1 + round_number * 3, 0);
+      msgrcv(queue, &message, size, 0, 0);
+    }
+    is_armed = 0;
+    ualarm(0, 0);
+    lost += message.type == 0 && msgrcv(queue, &message, size, 0, IPC_NOWAIT) != size;
+  }
+  printf("%d", lost);
+}"""
+
+CANCELLER = """#include <pthread.h>
+#include <stdio.h>
+#include <sys/msg.h>
+#include <unistd.h>
+int queue;
+volatile int received;
+void* work(void* unused) {
+  for (long type; msgrcv(queue, &type, 0, 0, 0) == 0;) ++received;
+  return unused;
+}
+int main(void) {
+  queue = msgget(IPC_PRIVATE, 0600);
+  int sent = 0;
+  for (int round = 0; round < 30; ++round) {
+    for (int i = 0; i < 20; ++i) sent += msgsnd(queue, &(long){1}, 0, 0) == 0;
+    pthread_t worker;
+    pthread_create(&worker, 0, work, 0);
+    while (received == sent - 20) continue;
+    usleep(200);
+    pthread_cancel(worker);
+    pthread_join(worker, 0);
+    while (msgrcv(queue, &(long){0}, 0, 0, IPC_NOWAIT) == 0) ++received;
+  }
+  printf("%d", sent - received);
+}"""
+
+
+def build(source, folder):
+    run_checked(["gcc", "-x", "c", "-", "-o", folder / "user"], input=source)
+    return folder / "user"
+
+
+@pytest.fixture(scope="module")
+def roomy(tmp_path_factory):
+    settings = tmp_path_factory.mktemp("roomy") / "config.toml"
+    settings.write_text("limits.msgmax = 65536\nlimits.msgmnb = 65536\n")
+    with LocalCluster(3, ["--config", settings]) as cluster:
+        yield cluster
+
+
+def test_linux_loses_no_large_message_to_a_jump(tmp_path):
+    with BareKernel() as kernel:
+        kernel.run(0, ["tee", "/proc/sys/kernel/msgmax", "/proc/sys/kernel/msgmnb"], input="65536")
+        assert kernel.run(0, [build(JUMPER, tmp_path), 60000]).stdout == "0"
+
+
+@pytest.mark.parametrize("size", [16000, pytest.param(60000, marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: jump-loses-large-message"))])
+def test_a_handler_that_jumps_loses_no_message(roomy, tmp_path, size):
+    assert roomy.run(0, [build(JUMPER, tmp_path), size]).stdout == "0"
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: cancel-loses-message")
+def test_a_cancelled_worker_loses_no_message(roomy, tmp_path):
+    """Linux is no judge here, since glibc before 2.41 has a short gap of its own."""
+    assert roomy.run(0, [build(CANCELLER, tmp_path)]).stdout == "0"
