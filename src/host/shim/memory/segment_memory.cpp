@@ -260,9 +260,9 @@ KS_EXPORT void* mmap(void* start, size_t length, int access, int flags, int fd, 
   return map_for(__builtin_return_address(0), start, length, access, flags, fd, offset);
 }
 
-KS_EXPORT void* mmap64(void* start, size_t length, int access, int flags, int fd, off_t offset) noexcept {
-  return map_for(__builtin_return_address(0), start, length, access, flags, fd, offset);
-}
+// One function, as in libc, so that a patch of either covers both.
+KS_EXPORT void* mmap64(void* start, size_t length, int access, int flags, int fd, off_t offset) noexcept
+    __attribute__((alias("mmap")));
 
 KS_EXPORT int munmap(void* start, size_t length) noexcept {
   auto* next = leave_to_successor<decltype(::munmap)>(Hookable::Unmap, start, length);
