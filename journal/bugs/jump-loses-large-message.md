@@ -4,6 +4,16 @@ Found by a model tester, in [held calls](../decisions/held-calls.md). A receiver
 
 **Cause.** An ioctl carries 16,383 bytes. The first one takes a larger message from its queue, and later ones fetch it. A signal that comes at any time during the first has its handler run before the fetch, so the gap is a whole round trip.
 
-**Open.** Two ideas have not been tried. The agent could keep the message for that thread's next `msgrcv`, which would not help other receivers. Or the first ioctl could only report that a large message is ready, and the shim take it with signals blocked.
+**Fix.** While the thread is still held, the agent writes all but the first 16,383 bytes with `process_vm_writev`, at the address that the kernel reports for the ioctl. The answer carries the start. This covers `GETALL` and static programs too.
 
-**Test.** `test_a_handler_that_jumps_loses_no_message` in `clients.receivers`. It is a race, so its expected failure is not strict.
+That was first rejected because a program can stall such a write for ever. So another thread makes it, and the loop waits a few milliseconds at most. After that only the caller waits, and a killed one for about ten seconds.
+
+| Rejected without being built | Why |
+|---|---|
+| Keep the message for the thread's next `msgrcv` | It does not help other receivers. |
+| Report that a large message is ready, then take it with signals blocked | The sleeper loses its place in between. |
+| A direct `read` in place of the ioctl | It pins the buffer's pages throughout the sleep. |
+
+**What is left.** If the write fails, as for a bad buffer, or a user has 256 stalled ones, the shim still fetches the output in pieces. No test stalls a write for long.
+
+**Tests.** `test_a_handler_that_jumps_loses_no_message` in `clients.receivers`, and `test_a_handler_that_jumps_finds_all_of_a_large_output` in `clients.held_calls`, which covers `GETALL` and buffers in segments.

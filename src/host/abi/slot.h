@@ -47,7 +47,7 @@ constexpr bool is_answer(int64_t returned) { return from_answer(returned) > -409
 inline constexpr int64_t kHandleFirst = -513;  // let the due handlers run, then call again without sleeping
 inline constexpr int64_t kResubmit = -514;     // call again
 inline constexpr int64_t kNoSlot = -515;       // ask for a slot, then call again
-inline constexpr int64_t kOverflow = -517;     // the output is too large: see Op::Measure
+inline constexpr int64_t kOverflow = -517;     // the agent could not write a large output: see Op::Measure
 
 enum class Op : uint32_t {
   // In the order of kCallNames.

@@ -33,7 +33,7 @@ void CallFile::on_ioctl(fuse::Request request, const fuse_ioctl_in& ioctl) {
   const Ticket ticket = _IOC_NR(ioctl.cmd);
   if (ticket == 0 || ioctl.cmd != ioctl_command(ticket, ioctl.out_size)) return fail(request.id, ENOTTY);
   held_.emplace(request.id, request.thread);
-  listener_.on_call({request.id, request.thread, ticket, ioctl.out_size});
+  listener_.on_call({request.id, request.thread, ticket, ioctl.out_size, ioctl.arg});
 }
 
 void CallFile::on_interrupt(fuse::RequestId request) {

@@ -15,6 +15,7 @@ struct Ioctl {
   pid_t thread = 0;  // the host tid
   Ticket ticket = 0;
   uint32_t room = 0;         // for output
+  uintptr_t buffer = 0;      // where that goes
   bool interrupted = false;  // before its call started
 };
 

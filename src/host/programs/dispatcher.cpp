@@ -16,7 +16,7 @@ namespace {
 
 constexpr Duration kLongestTimeout = 24h * 365 * 100;
 
-constexpr Duration kHoldStep = 200us;  // nothing rings when an shmat ends
+constexpr Duration kHoldStep = 200us;  // nothing rings when an shmat or a late copy ends
 constexpr Duration kLongestReturning = 5ms;
 constexpr size_t kMostOverflows = 4;
 
@@ -95,6 +95,7 @@ void Dispatcher::on_call(const Ioctl& ioctl) {
 }
 
 bool Dispatcher::poll() {
+  copier_.poll();
   if (arrivals_.empty() && woken_.empty() && deadlines_.empty() && lookout_.idle()) return false;
   const Time now = clock_.now();
   bool worked = has_new_arrivals_ || !woken_.empty() || now >= lookout_.next_look();
@@ -110,7 +111,7 @@ bool Dispatcher::poll() {
 
 Time Dispatcher::prepare_to_sleep() {
   if (has_new_arrivals_ || !woken_.empty()) return Time::min();
-  return std::min({arrivals_.empty() ? kNever : loop_.turn_time() + kHoldStep,
+  return std::min({arrivals_.empty() && copier_.idle() ? kNever : loop_.turn_time() + kHoldStep,
                    deadlines_.empty() ? kNever : deadlines_.begin()->first, lookout_.next_look()});
 }
 
@@ -322,15 +323,35 @@ void Dispatcher::forget_call(Thread& thread) {
 void Dispatcher::finish(Thread& thread, sysv::Result result) {
   const Ioctl ioctl = *thread.call->ioctl;
   const bool is_outcome = gives_outcome(thread.call->op) && result.value >= 0;
+  if (!is_outcome && result.data.size() > ioctl.room) return finish_large(thread, std::move(result));
   thread.slot->ticket.store(0, std::memory_order_relaxed);
-  if (!is_outcome && result.data.size() > ioctl.room) {
-    std::erase_if(thread.overflows, [&](const Thread::Overflow& old) { return old.ticket == ioctl.ticket; });
-    if (thread.overflows.size() == kMostOverflows) thread.overflows.erase(thread.overflows.begin());
-    thread.overflows.push_back({ioctl.ticket, std::exchange(result, {kOverflow})});
-  }
   forget_call(thread);
   if (is_outcome) return call_file_.answer(ioctl, Outcome{result.value, result.created});
   call_file_.answer(ioctl, result.value, std::move(result.data));
+}
+
+// The output's end is written while the thread is still held, so a handler that jumps finds all of it.
+void Dispatcher::finish_large(Thread& thread, sysv::Result result) {
+  const Ioctl ioctl = *thread.call->ioctl;
+  const Thread::Call copying{.serial = ++last_serial_,
+                             .op = thread.call->op,
+                             .start = thread.call->start,
+                             .ioctl = ioctl,
+                             .copying_since = clock_.now(),
+                             .woken = thread.call->woken};
+  forget_call(thread);
+  thread.call = copying;
+  Bytes rest = result.data.Subcord(ioctl.room, result.data.size());
+  auto done = [this, ioctl, serial = copying.serial, result = std::move(result)](bool written) mutable {
+    Thread* held = thread_table_.find_by_host_tid(ioctl.thread);
+    if (held == nullptr || !held->call || held->call->serial != serial) return;
+    if (written) return finish(*held, sysv::Result{result.value, result.data.Subcord(0, ioctl.room)});
+    std::erase_if(held->overflows, [&](const Thread::Overflow& old) { return old.ticket == ioctl.ticket; });
+    if (held->overflows.size() == kMostOverflows) held->overflows.erase(held->overflows.begin());
+    held->overflows.push_back({ioctl.ticket, std::move(result)});
+    finish(*held, kOverflow);
+  };
+  copier_.copy(thread.payer, ioctl.thread, ioctl.buffer + ioctl.room, std::move(rest), std::move(done));
 }
 
 }  // namespace keyspan::programs

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "programs/lookout.h"
+#include "programs/output_copier.h"
 #include "programs/precedence.h"
 #include "programs/thread_table.h"
 
@@ -101,6 +102,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   void forget_call(Thread& thread);
   void finish(Thread& thread, int64_t value) { finish(thread, sysv::Result{value}); }
   void finish(Thread& thread, sysv::Result result);
+  void finish_large(Thread& thread, sysv::Result result);
 
   const os::EventLoop& loop_;
   const Clock& clock_;
@@ -123,6 +125,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   Precedence precedence_;
   absl::btree_map<uint64_t, SleepCheck> sleep_checks_;
   Lookout lookout_;
+  OutputCopier copier_;
   uint64_t last_serial_ = 0;
   std::function<bool()> freeze_probe_;
   Time frozen_until_;

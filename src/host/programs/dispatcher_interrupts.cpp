@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration kLongestParking = 1s;  // for a thread whose handler has jumped
 
+// A copy names its thread by id. So a killed thread is kept until that copy has surely found it.
+constexpr Duration kLongestCopy = 10s;
+
 bool is_target(int32_t target, const Process& process, const Thread* sender) {
   if (target == 0) return sender != nullptr && getpgid(process.host_pid) == getpgid(sender->process.host_pid);
   const std::optional<proc::Status> status = proc::status(process.host_pid);
@@ -59,6 +62,7 @@ void Dispatcher::review(Thread& thread) {
   const sysv::CallId id = call.id;
   if (!call.ioctl && clock_.now() >= call.parked_at + kLongestParking) return caller_.withdraw(id);
   if (!call.woken || !(call.inert || (may_sleep(call.op) && !call.interrupted))) return;
+  if (call.copying_since != kNever && clock_.now() < call.copying_since + kLongestCopy) return;
   const Disturbance why = disturbance_of(thread);
   if (call.inert) {
     if (why != Disturbance::Death) return;
