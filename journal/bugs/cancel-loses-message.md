@@ -11,6 +11,17 @@ So a program that must lose nothing is already unsafe on Linux with that glibc, 
 
 **Cause.** Cancellation is asynchronous for the whole call, as in glibc. Its signal waits for the ioctl's answer, and then unwinds the thread although the call has succeeded. 0.5.0 blocked signals, and deferred cancellation again before it unblocked them.
 
-**Open.** No fix has been tried.
+**Fix.** The shim's `pthread_cancel` puts a guard in front of glibc's handler. For a thread in `msgrcv` or `msgsnd`, the guard makes cancellation deferred again and voids the slot's ticket. A call that has taken effect then returns,
+and any other ends with EINTR, where the thread is cancelled. Calls make no more system calls than before.
 
-**Test.** `test_a_cancelled_worker_loses_no_message` in `clients.receivers`. It is a race, so its expected failure is not strict.
+From 2.34, glibc sets its handler inside the first `pthread_cancel`, which is often the only one. So the shim first aims one at a spare thread.
+
+| Rejected without being built | Why |
+|---|---|
+| Block the signal during the call | FUSE then sends no interrupt, so the agent would have to poll every sleeper. |
+| Stay deferred, and let the wrapper wake the thread | A cancellation that missed the wrapper would never wake it. |
+| Catch the unwinding and put the message back | Another receiver may have seen the queue without it, and a send cannot be taken back. |
+
+**What is left.** glibc acts as it does on Linux if no spare thread can be started, or if a handler of the program's runs on top of the call just then. A static glibc program does not use the wrapper, and was not measured.
+
+**Tests.** `test_a_cancelled_worker_loses_no_message` in `clients.receivers`, and `test_a_cancelled_call_has_had_no_effect` in `clients.held_calls`, which covers `msgsnd` and first cancellations. 0.5.0 passed the second, and Linux with glibc 2.36 failed it three times of three.

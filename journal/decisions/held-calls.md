@@ -25,8 +25,8 @@ init decides, and the server is on every call's path.
 ## How each trap is met
 - **A handler can run at any instruction of the shim,** since no signal is blocked. Saving and restoring the slot would not survive a jump. So each use of a slot has a *ticket*,
   which the ioctl repeats. If a handler has used the slot meanwhile, the agent does nothing, and the shim fills it again. No result is read from the slot.
-- **An ioctl carries 16,383 bytes.** A larger output stays in the agent, and the shim fetches it in pieces, its start last. The agent could have written it with `process_vm_writev`,
-  but a user's buffer can stall that for ever. A handler that jumps between two pieces loses that message. This needs a raised `msgmax`.
+- **An ioctl carries 16,383 bytes.** The agent [writes the rest itself](../bugs/jump-loses-large-message.md) before it answers.
+- **glibc's cancellation acts as the ioctl returns.** So its handler [gets a guard](../bugs/cancel-loses-message.md).
 - **The program may close the descriptor, or reuse its number.** Answers are offset by 2³⁰, so no other file's result looks like one. The shim then asks for the file again. If
   `chroot` has hidden the socket, it names one of its own in the slot, and the next sweep sends the file there. An abstract address failed, since a program can be in another network namespace.
   A process that makes no System V call, such as a shell, only borrows it.
@@ -61,7 +61,6 @@ one look at the door, one BPF run and one write. A claim adds a read. Those are 
 - `shmdt` is held only from just after its `munmap`. Counting the detach first would leave a mapping that the pager no longer guards. A stop in that gap is still covered by the
   home's question about mappings.
 - Until its agent has read the ioctl, only SIGKILL ends a traced thread. Other fatal signals wait for the agent.
-- `pthread_cancel` can act as `msgrcv` returns a message, as it can in glibc before 2.41. Here that gap is a round trip long.
 
 ## Wrong guesses
 - The shortcut of static programs no longer swaps the thread pointer, which left its storage unreferenced. The linker dropped it, and the tracer stamped the code instead: 146 conformance cases crashed.

@@ -78,12 +78,11 @@ def test_linux_loses_no_large_message_to_a_jump(tmp_path):
         assert kernel.run(0, [build(JUMPER, tmp_path), 60000]).stdout == "0"
 
 
-@pytest.mark.parametrize("size", [16000, pytest.param(60000, marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: jump-loses-large-message"))])
+@pytest.mark.parametrize("size", [16000, 60000])
 def test_a_handler_that_jumps_loses_no_message(roomy, tmp_path, size):
     assert roomy.run(0, [build(JUMPER, tmp_path), size]).stdout == "0"
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: cancel-loses-message")
 def test_a_cancelled_worker_loses_no_message(roomy, tmp_path):
     """Linux is no judge here, since glibc before 2.41 has a short gap of its own."""
     assert roomy.run(0, [build(CANCELLER, tmp_path)]).stdout == "0"

@@ -2,8 +2,6 @@
 
 #include "shim/ipc/calls.h"
 
-#include <pthread.h>
-
 #include <cstdarg>
 #include <utility>
 
@@ -11,6 +9,7 @@
 #include "shim/ipc/exchange.h"
 #include "shim/ipc/lock_limit.h"
 #include "shim/runtime/own_memory.h"
+#include "shim/signals/cancellation.h"
 #include "sysv/named_semaphore.h"
 
 namespace keyspan::shim {
@@ -23,23 +22,13 @@ long call(long number, Arguments... arguments) {
   return to_libc(perform({number, {(long)arguments...}}));
 }
 
-// A cancellation point, made as glibc makes its own: it signals a thread only if its cancellation is
-// asynchronous.
-template <class... Arguments>
-long cancellable_call(long number, Arguments... arguments) {
-  int type = 0;
-  pthread_setcanceltype(PTHREAD_CANCEL_ASYNCHRONOUS, &type);  // NOLINT(*-thread-canceltype-asynchronous)
-  const long result = perform({number, {(long)arguments...}});
-  pthread_setcanceltype(type, nullptr);
-  return to_libc(result);
-}
-
 // A set has at least as many values as a semget asked for, which often saves SETALL a trip.
-long exchange_call(Exchange& exchange, const SystemCall& call) {
+long exchange_call(Exchange& exchange, const SystemCall& call, bool (*is_cancelled)() = nullptr) {
   const bool sets_all = call.number == SYS_semctl && static_cast<int32_t>(call.arguments[2]) == SETALL;
   size_t values = 0;
   for (OwnMemory memory;;) {
     const long result = exchange.run([&](Seat& seat, programs::Frame& frame, programs::Output& output) {
+      if (is_cancelled != nullptr && is_cancelled()) return long{-EINTR};
       programs::Marshal marshal(call, seat.limits, memory, frame, seat.slot->data());
       const bool guesses =
           sets_all && values == 0 && seat.last_set == static_cast<int32_t>(call.arguments[0]);
@@ -55,6 +44,14 @@ long exchange_call(Exchange& exchange, const SystemCall& call) {
 
 programs::Intent intent_of(const SystemCall& call) {
   return programs::Intent::now(static_cast<int32_t>(call.arguments[0]));
+}
+
+template <class... Arguments>
+long cancellable_call(long number, Arguments... arguments) {
+  const SystemCall call{number, {(long)arguments...}};
+  const CancellationPoint point;
+  Exchange exchange(Need::Essential, intent_of(call));
+  return to_libc(point.leave(exchange_call(exchange, call, CancellationPoint::is_cancelled)));
 }
 
 long get(SystemCall call, const Visit* visit) {

@@ -26,7 +26,8 @@ namespace {
 using programs::Slot;
 
 constexpr char kShortage[] =
-    "a thread's first System V call needs three free descriptors and a little memory; see `ulimit -a`";
+    "a thread's first System V call needs three free descriptors and a little memory, and so does the next "
+    "call after a program has closed Keyspan's descriptor; see `ulimit -a`";
 
 // A child of fork leaves the slots behind. A child that shares the memory, as after vfork, differs by its
 // tid.

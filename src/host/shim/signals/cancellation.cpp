@@ -1,0 +1,98 @@
+// glibc wakes a thread only if its cancellation is asynchronous. But its handler then ends the thread as the
+// ioctl returns, whatever the call has done. So that handler gets a guard, which defers the cancellation.
+
+#include "shim/signals/cancellation.h"
+
+#include <pthread.h>
+#include <ucontext.h>
+
+#include "shim/ipc/seat.h"
+#include "shim/runtime/next.h"
+#include "shim/runtime/own_code.h"
+#include "shim/signals/signals_blocked.h"
+
+namespace keyspan::shim {
+namespace {
+
+using Stage = CancellationPoint::Stage;
+
+constexpr int kCancelSignal = __SIGRTMIN;
+
+KS_NEXT(pthread_cancel, int(pthread_t))
+KS_NEXT(pthread_create, int(pthread_t*, const pthread_attr_t*, void* (*)(void*), void*))
+KS_NEXT(pthread_join, int(pthread_t, void**))
+
+constinit thread_local volatile Stage stage = Stage::Outside;
+constinit std::atomic<uintptr_t> libcs_handler = 0;
+
+// The stage alone does not tell, since a handler may be running, or may have jumped out of the call.
+void guard(int signal, siginfo_t* info, ucontext_t* context) {
+  if (stage == Stage::Leaving ||
+      (stage == Stage::Inside && touches_own_code(context->uc_mcontext.gregs[REG_RIP], 1))) {
+    stage = Stage::Cancelled;
+    pthread_setcanceltype(PTHREAD_CANCEL_DEFERRED, nullptr);
+    if (const Seat* seat = own_seat()) seat->slot->ticket.store(0);
+  }
+  reinterpret_cast<decltype(&guard)>(libcs_handler.load())(signal, info, context);
+}
+
+void* pass_through(void* mutex) {
+  pthread_mutex_lock(static_cast<pthread_mutex_t*>(mutex));
+  pthread_mutex_unlock(static_cast<pthread_mutex_t*>(mutex));
+  return nullptr;
+}
+
+// From 2.34, glibc sets its handler only in the first pthread_cancel. So that one is aimed at a spare thread.
+void make_libc_set_handler() {
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  int state = 0;
+  pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &state);
+  pthread_mutex_t gate = PTHREAD_MUTEX_INITIALIZER;
+  pthread_mutex_lock(&gate);
+  pthread_t spare{};
+  sigprocmask(SIG_BLOCK, &all, &before);
+  const bool started = next_pthread_create.get()(&spare, nullptr, pass_through, &gate) == 0;
+  sigprocmask(SIG_SETMASK, &before, nullptr);
+  if (started) next_pthread_cancel.get()(spare);
+  pthread_mutex_unlock(&gate);
+  if (started) next_pthread_join.get()(spare, nullptr);
+  pthread_setcancelstate(state, nullptr);
+}
+
+void set_guard() {
+  if (!SignalAction::of(kCancelSignal).has_handler()) make_libc_set_handler();
+  SignalAction action = SignalAction::of(kCancelSignal);
+  const auto own = reinterpret_cast<uintptr_t>(&guard);
+  if (!action.has_handler() || action.handler == own) return;
+  libcs_handler = action.handler;
+  action.handler = own;
+  raw(SYS_rt_sigaction, kCancelSignal, &action, nullptr, sizeof(SignalSet));
+}
+
+}  // namespace
+
+CancellationPoint::CancellationPoint() : outer_(stage) {
+  stage = Stage::Inside;
+  pthread_setcanceltype(PTHREAD_CANCEL_ASYNCHRONOUS, &type_);  // NOLINT(*-thread-canceltype-asynchronous)
+}
+
+bool CancellationPoint::is_cancelled() { return stage == Stage::Cancelled; }
+
+long CancellationPoint::leave(long result) const {
+  stage = Stage::Leaving;
+  pthread_setcanceltype(type_, nullptr);
+  stage = outer_;
+  if (result == -EINTR) pthread_testcancel();
+  return result;
+}
+
+// Old runtimes take a weak reference to this name for the sign of libpthread, so it has versions.
+asm(".symver keyspan_pthread_cancel, pthread_cancel@GLIBC_2.2.5");
+KS_REPLACE_FOR_LIBC(int, pthread_cancel, "2.34", pthread_t thread) {
+  set_guard();
+  return next_pthread_cancel.get()(thread);
+}
+
+}  // namespace keyspan::shim
