@@ -55,7 +55,7 @@ A fork, exit and wait, on 3 local nodes and 4 cores of a machine at a load of 70
 A child with a segment asks for a slot as it starts, to get its word. So does a program whose process kept adjustments through `exec`, which a file in the run directory tells it.
 
 ## Tests
-`tests/clients/test_exits.py`, `test_bystanders.py`, and `test_a_dead_agents_programs_are_not_seen_to_end_before_its_lease`.
+`tests/clients/test_exits.py`, `test_bystanders.py`, `test_a_killed_caller_of_a_stopped_agent_is_let_go`, and `test_a_dead_agents_programs_are_not_seen_to_end_before_its_lease`.
 
 ## What is left
 - **bare-exit-holds-others.** A process with no word waits at the gate. That is a static one that has made no call since its `fork` or `exec`, one whose calling threads have all ended,

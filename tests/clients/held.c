@@ -1,6 +1,9 @@
 // held CASE: a call is one step of the kernel's, whatever the program does around it. Prints what went wrong.
 //
 //   jump      a handler that jumps out of msgrcv finds each message that was taken in the buffer
+//   large     the same for a message that one ioctl cannot carry, and all or none of GETALL's values
+//   shared    the same, with the buffer in a segment's untouched pages
+//   cancel    a thread that is cancelled in msgrcv has taken nothing, and in msgsnd has sent nothing
 //   nested    a handler's calls change neither the arguments nor the output of the call that it interrupts
 //   fork      the child of a handler returns from the interrupted call too
 //   context   a handler for a real-time signal changes the mask that the call returns to
@@ -12,6 +15,7 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <grp.h>
+#include <pthread.h>
 #include <setjmp.h>
 #include <signal.h>
 #include <stdio.h>
@@ -22,6 +26,7 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/sem.h>
+#include <sys/shm.h>
 #include <sys/time.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -71,6 +76,81 @@ static void jump(void) {
 }
 
 enum { kMany = 20000 };  // more values than an ioctl carries
+
+struct Large {
+  long type;
+  unsigned short values[kMany];
+};
+
+enum { kLargeRounds = 200 };
+
+static void jump_with(struct Large* buffers) {
+  static struct Large sent;
+  const int queue = msgget(IPC_PRIVATE, 0600);
+  set = semget(IPC_PRIVATE, kMany, 0600);
+  signal(SIGALRM, jump_out);
+  for (sent.type = 1; sent.type <= kLargeRounds; ++sent.type) {
+    struct Large* volatile got = &buffers[sent.type - 1];
+    for (int i = 0; i < kMany; ++i) sent.values[i] = sent.type + i;
+    REQUIRE(msgsnd(queue, &sent, sizeof sent.values, 0) == 0 && semctl(set, 0, SETALL, sent.values) == 0);
+    if (sigsetjmp(way_out, 1) == 0) {
+      ring_in(3 * sent.type);
+      for (;;) msgrcv(queue, got, sizeof sent.values, 0, 0);
+    }
+    if (got->type == 0) REQUIRE(msgrcv(queue, got, sizeof sent.values, 0, IPC_NOWAIT) == sizeof sent.values);
+    REQUIRE(memcmp(got, &sent, sizeof sent) == 0);
+    memset(got, 0, sizeof sent);
+    if (sigsetjmp(way_out, 1) == 0) {
+      ring_in(3 * sent.type);
+      for (;;) semctl(set, 0, GETALL, got->values);
+    }
+    REQUIRE((got->values[0] == 0) == (got->values[kMany - 1] == 0));
+  }
+}
+
+static void large(void) {
+  static struct Large buffers[kLargeRounds];
+  jump_with(buffers);
+}
+
+static void shared(void) {
+  jump_with(shmat(shmget(IPC_PRIVATE, kLargeRounds * sizeof(struct Large), 0600), NULL, 0));
+}
+
+static _Atomic long queued;  // by the calls that have returned
+
+static void* receive_all(void* queue) {
+  for (long type = 0;; --queued) REQUIRE(msgrcv(*(int*)queue, &type, 0, 0, 0) == 0);
+  return NULL;
+}
+
+static void* send_for_ever(void* queue) {
+  for (const long type = 1;; ++queued) REQUIRE(msgsnd(*(int*)queue, &type, 0, 0) == 0);
+  return NULL;
+}
+
+// Each child's first cancellation is the one in which glibc sets its handler.
+static void cancel(void) {
+  for (int child = 0, status = 0; child < 20; ++child) {
+    if (start_child() != 0) {
+      REQUIRE(wait(&status) > 0 && status == 0);
+      continue;
+    }
+    int queue = msgget(IPC_PRIVATE, 0600);
+    for (int round = child; round < child + 10; ++round) {
+      for (; queued < child; ++queued) REQUIRE(msgsnd(queue, &(long){1}, 0, 0) == 0);
+      pthread_t thread;
+      REQUIRE(pthread_create(&thread, NULL, round % 2 ? receive_all : send_for_ever, &queue) == 0);
+      usleep(round * 100);
+      void* result = NULL;
+      REQUIRE(pthread_cancel(thread) == 0 && pthread_join(thread, &result) == 0 &&
+              result == PTHREAD_CANCELED);
+      struct msqid_ds found;
+      REQUIRE(msgctl(queue, IPC_STAT, &found) == 0 && (long)found.msg_qnum == queued);
+    }
+    exit(0);
+  }
+}
 
 static void post_and_read(int signal) {
   static unsigned short values[kMany];
@@ -175,7 +255,8 @@ int main(int argc, char** words) {
     void (*run)(void);
   } kCases[] = {{"jump", jump},       {"nested", nested},   {"fork", fork_in_handler},
                 {"context", context}, {"pending", pending}, {"group", group},
-                {"jail", jail},       {"place", place}};
+                {"jail", jail},       {"place", place},     {"large", large},
+                {"shared", shared},   {"cancel", cancel}};
   set = semget(IPC_PRIVATE, 2, 0600);
   for (size_t i = 0; argc == 2 && i < sizeof kCases / sizeof *kCases; ++i) {
     if (strcmp(words[1], kCases[i].name) != 0) continue;

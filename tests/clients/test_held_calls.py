@@ -1,5 +1,6 @@
 """Nobody can see a thread end, stop or run a handler until its call is settled."""
 
+import contextlib
 import os
 import select
 import signal
@@ -25,6 +26,27 @@ def test_linux_passes_each_case(case):
 @pytest.mark.parametrize("linking", ["", "-static"])
 def test_a_call_is_one_step(cluster, case, linking):
     done = cluster.run(0, [f"{HELD}{linking}", case], check=False, timeout=100)
+    assert (done.returncode, done.stdout, done.stderr) == (0, "", "")
+
+
+def test_a_cancelled_call_has_had_no_effect(cluster):
+    """POSIX asks for this. Before 2.41, glibc on Linux sometimes fails it."""
+    done = cluster.run(0, [HELD, "cancel"], check=False, timeout=100)
+    assert (done.returncode, done.stdout, done.stderr) == (0, "", "")
+
+
+@pytest.fixture(scope="module")
+def roomy(tmp_path_factory):
+    config = tmp_path_factory.mktemp("roomy") / "config.toml"
+    config.write_text("[limits]\nmsgmax = 65536\nmsgmnb = 65536\n")
+    with LocalCluster(2, ["--config", config]) as made:
+        yield made
+
+
+@pytest.mark.parametrize("case", ["large", "shared"])
+@pytest.mark.parametrize("linking", ["", "-static"])
+def test_a_handler_that_jumps_finds_all_of_a_large_output(roomy, case, linking):
+    done = roomy.run(0, [f"{HELD}{linking}", case], check=False, timeout=100)
     assert (done.returncode, done.stdout, done.stderr) == (0, "", "")
 
 
@@ -78,6 +100,28 @@ def test_a_sleeper_that_is_killed_from_outside_keeps_what_it_was_served(world, k
 
 
 @on_a_cluster
+@pytest.mark.parametrize("kind", ["message", "value"])
+@pytest.mark.parametrize("asleep", [True, False], ids=["asleep", "on its way"])
+def test_an_alarmed_call_leaves_what_is_posted_later_in_a_cut(world, kind, asleep):
+    take, give, left = taking(world, kind)
+    world.victim(f"leave_on({int(signal.SIGALRM)})")
+    try:
+        if asleep:
+            world.victim.begin(take)
+            world.settle(world.victim)
+            world.machines.drill("cut", VICTIM)
+        else:
+            cut_off_in(world, take)
+        world.victim.signal(signal.SIGALRM)
+        await_hold(world.victim)
+        assert world.observer(give) == 0
+    finally:
+        world.machines.drill("heal")
+    assert world.victim.result() == "ended"
+    assert world.observer(left) == 0
+
+
+@on_a_cluster
 def test_a_kill_returns_only_once_its_targets_call_is_settled(world):
     id, killer = world.set(0), world.spawn(VICTIM)
     try:
@@ -127,3 +171,21 @@ def test_a_caller_ends_without_an_answer_when_its_agent_is_lost(tmp_path):
         os.kill(int((alone.directory / "node0/agent.pid").read_text().split()[0]), signal.SIGKILL)
         assert caller.result() == "ended"
         assert select.select([caller.pidfd], [], [], 60)[0]
+
+
+def test_a_killed_caller_of_a_stopped_agent_is_let_go(tmp_path):
+    (tmp_path / "config.toml").write_text("lease_ms = 2000\n")
+    with LocalCluster(1, ["--config", tmp_path / "config.toml"]) as alone:
+        caller = Puppet(alone, 0, tmp_path)
+        caller.begin("semop(libc.semget(0, 1, 0o600), (0, -1, 0))")
+        eventually(lambda: any(found.get("sleepers") for found in alone.ask_agent(0, "objects")["objects"]))
+        agent = os.pidfd_open(int((alone.directory / "node0/agent.pid").read_text().split()[0]))
+        signal.pidfd_send_signal(agent, signal.SIGSTOP)
+        try:
+            caller.signal(signal.SIGKILL)
+            await_hold(caller)
+            assert select.select([caller.pidfd], [], [], 100)[0]
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                signal.pidfd_send_signal(agent, signal.SIGCONT)
+            os.close(agent)
