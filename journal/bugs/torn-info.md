@@ -2,6 +2,7 @@
 
 **The part that was left open below is fixed.** Any removal between the first and last survey now spoils a count, which makes it exact. For it to end, a last detach waits in the standstill as a removal does.
 That is safe because nobody can know of it yet: [exits are held](../decisions/held-exits.md), and `shmdt` and `munmap` now wait for the home's answer however long it takes. An `exec` that was not held cannot wait, and costs another try.
+The price is that under 2% loss, beside a process that calls SHM_INFO flat out, the test's 2,000 last detaches took it 109 s on a busy machine.
 
 **Found by** the model tester `calls`. A process always had one or two queues, and under 3% packet loss MSG_INFO on another
 node said 0 or 3. SEM_INFO and SHM_INFO share the code.

@@ -473,7 +473,7 @@ void Caller::end_undo_list(UndoList list, int32_t pid, std::function<void()> und
   if (undone) {
     unseen_ends_[last_id_] = std::move(undone);
   } else {
-    ends_.open_undo(last_id_, pid, std::move(homes));
+    ends_.open_undo(last_id_, std::move(homes));
   }
   if (found->second.calls == 0) return apply_undo(list);
 

@@ -120,9 +120,6 @@ class Caller final : public ShardClient {
   // hold it up, so settled() may be false again by then.
   void when_settled(std::function<void()> done) { after_ends({}, std::move(done)); }
 
-  // The same for whoever has seen this process end. It also waits for the calls that were under way.
-  void when_reaped(int32_t pid, std::function<void()> done) { after_ends({.pid = pid}, std::move(done)); }
-
   // Call at intervals. An end holds up bystanders for at most two; see also Gatherer::age.
   void age();
 

@@ -42,8 +42,7 @@ void EndBarrier::age() {
 bool EndBarrier::holds(CallId action, const Concern& concern) const {
   if (!fresh_.empty() && fresh_.begin()->first < action) return true;
   return std::any_of(unsent_.begin(), unsent_.lower_bound(action), [&](const auto& entry) {
-    const End& end = entry.second;
-    return end.pid == concern.pid || (concern.shard && end.homes.contains(*concern.shard));
+    return concern.shard && entry.second.homes.contains(*concern.shard);
   });
 }
 

@@ -26,12 +26,11 @@ class EndBarrier {
   // What an action has to do with.
   struct Concern {
     std::optional<ShardId> shard;  // it sends a command there
-    int32_t pid = 0;               // it tells of this process's end
   };
 
   // An undo list's end waits for its process's calls, until on_sent().
-  void open_undo(CallId end, int32_t pid, Shards homes) { open(end, {std::move(homes), pid, false}); }
-  void open_count(CallId end, ShardId home) { open(end, {{home}, 0, true}); }
+  void open_undo(CallId end, Shards homes) { open(end, {std::move(homes), false}); }
+  void open_count(CallId end, ShardId home) { open(end, {{home}, true}); }
   void on_sent(CallId end);
   void confirm(CallId end);
 
@@ -48,7 +47,6 @@ class EndBarrier {
  private:
   struct End {
     Shards homes;
-    int32_t pid = 0;
     bool sent = false;
     bool aged = false;
   };

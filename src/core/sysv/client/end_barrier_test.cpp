@@ -17,17 +17,16 @@ class EndBarrierTest : public testing::Test {
 };
 
 TEST_F(EndBarrierTest, AnOverdueEndHoldsOnlyWhatCouldOvertakeItsUndo) {
-  barrier_.open_undo(1, 77, {5});
+  barrier_.open_undo(1, {5});
   hold(2, {.shard = 5});
   hold(3, {.shard = 6});
-  hold(4, {.pid = 77});
-  hold(5, {.pid = 78});
+  hold(4, {});
   barrier_.age();
   EXPECT_TRUE(ran_.empty());
   barrier_.age();
-  EXPECT_EQ(ran_, (std::vector<CallId>{3, 5}));
+  EXPECT_EQ(ran_, (std::vector<CallId>{3, 4}));
   barrier_.on_sent(1);
-  EXPECT_EQ(ran_, (std::vector<CallId>{3, 5, 2, 4}));
+  EXPECT_EQ(ran_, (std::vector<CallId>{3, 4, 2}));
 }
 
 TEST_F(EndBarrierTest, ASilentHomeCostsOnePause) {
