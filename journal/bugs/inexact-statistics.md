@@ -10,7 +10,7 @@ A process keeps at most 256 such boundaries, so that a collector that protects p
 
 ## shm_lpid: fixed, unless the ends are close together
 When a process leaves an address space that lives on, the agent now looks for another process with that memory, and makes it the owner. The old test, whose second process ends within a millisecond of the first, then passed in 10 runs of 10 on quiet cores,
-and failed in one run beside other tests: the heir had gone before the agent looked. The test now lets it end only after an `IPC_STAT`.
+and failed in one run beside other tests: the heir had gone before the agent looked. The test now lets it end only after an `IPC_STAT`, and the old form stays as an expected failure that runs 50 times.
 
 ## shm_rss: left
 After stores to 100 pages, it is 198.

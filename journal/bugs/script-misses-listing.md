@@ -13,10 +13,16 @@ ask the nodes about ends and splits that would change `shm_nattch`.
 
 `keyspan-enter` gets the FUSE connection from a socket of root's, and mounts it again in the program's namespace, where it ends with the job. A mount in the run folder would have outlived a crashed agent.
 
-A reader cannot be interrupted, so it waits for a shard that is out of reach even if it is killed. It is let go when its node's programs are killed.
+A reader at first waited for a shard that was out of reach even if it was killed. A read changes nothing, so a fatal signal now ends it. Any other waits, since Linux's files never give EINTR.
+The kernel tells the server only of a request's first signal, so the agent looks at a signalled reader every 50 ms.
 
 The tests are in `tests/clients/test_listings.py`. The static conformance suite no longer skips `statistics.resident_bytes_in_the_listing`.
 
-## Still open: sendfile-finds-listing-empty
-`sendfile` and `splice` read a FUSE file through the page cache, and stop at its size of 0 without asking the server. On Linux they fail, and Python's `shutil.copyfile` then falls back on `read`. Here it copies nothing.
+## sendfile-finds-listing-empty
+`sendfile` and `splice` read a FUSE file through the page cache, and stop at its size of 0 without asking the server. On Linux they fail, and Python's `shutil.copyfile` then falls back on `read`. Here it copied nothing.
 With any other size, a program that seeks to the end, as `tail` does, would be misled instead.
+
+So the file has two sizes. Its lookup gives the kernel a large one. Before each answer to `stat`, the server invalidates the status, and the kernel then passes on the size of 0 without caching it.
+A splice now reaches the server as a read with no lock owner, and a seek to the end as a status request with a file handle. Both get EINVAL, as on Linux.
+
+Each `stat` of these files now asks the agent, so the agent must look at a program's descriptor only with `AT_STATX_DONT_SYNC`. The warden's look at a transfer did not, and was changed.

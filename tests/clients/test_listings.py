@@ -2,10 +2,13 @@
 
 import os
 import re
+import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 from localcluster import BIN, LocalCluster, eventually, run_checked
+from support import program_of, state
 
 MAKE = "msgsnd msgget($_, 01640), pack('q a3', 1), 0 and defined semget $_, 3, 01600 and defined shmget $_, 5000, 01604 or die for @ARGV"
 STATIC_CAT = """#include <fcntl.h>
@@ -33,6 +36,7 @@ def test_every_kind_of_reader_gets_its_key_spaces_objects(cluster, run, key, tmp
     run(0, "perl", "-e", MAKE, *range(1, 61))
     readers = [
         "cat $1", "awk 1 $1", "grep . $1", "tail -n 99 $1", f"{tmp_path}/cat $1",
+        "tac $1 | tac", "tail -c 99999 $1", "head -c $(wc -c < $1) $1",
         'while IFS= read -r line; do echo "$line"; done < $1',
         f"cp -f $1 {tmp_path}/copy; cat {tmp_path}/copy",
         "setpriv --reuid 1234 --regid 1234 --clear-groups cat $1",
@@ -57,10 +61,19 @@ def test_the_columns_are_linuxs(run):
     assert without_ids_and_pids(run(0, *script)) == without_ids_and_pids(run_checked(["unshare", "--ipc", *script]).stdout)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: sendfile-finds-listing-empty")
 def test_a_copy_that_tries_sendfile_first_is_whole(run, tmp_path):
     run(0, "/usr/bin/python3", "-c", f"import shutil; shutil.copyfile('/proc/sysvipc/sem', '{tmp_path}/copy')")
     assert "semid" in (tmp_path / "copy").read_text()
+
+
+def test_sizes_seeks_and_splices_are_linuxs(run):
+    script = """import os
+file, pipe = os.open('/proc/sysvipc/sem', os.O_RDONLY), os.pipe()[1]
+for call in 2 * ['os.sendfile(pipe, file, 0, 99)', 'os.fstat(file).st_size', 'os.splice(file, pipe, 99)', 'os.read(file, 9)',
+                 'os.lseek(file, 0, os.SEEK_END)', 'os.stat("/proc/sysvipc/sem").st_size']:
+    try: print(eval(call))
+    except OSError as error: print(error)"""
+    assert run(0, "/usr/bin/python3", "-c", script) == run_checked(["/usr/bin/python3", "-c", script]).stdout
 
 
 def test_a_rewound_file_is_listed_afresh(run):
@@ -82,6 +95,36 @@ def test_a_waiting_reader_ends_with_its_node():
         assert reader.stdout.read() == "" and reader.wait(600) != 0
         cluster.drill("restart", 2)
         eventually(lambda: cluster.run(2, ["cat", "/proc/sysvipc/sem"], check=False).returncode == 0)
+
+
+def test_only_a_fatal_signal_ends_a_read_that_waits_for_a_silent_node(tmp_path):
+    (tmp_path / "config.toml").write_text("lease_ms = 600000\n")
+    script = "$| = 1; $SIG{USR1} = sub {}; open F, '/proc/sysvipc/sem'; print qq(\n); <STDIN>; print sysread F, $_, 9"
+    with LocalCluster(3, ["--config", tmp_path / "config.toml"]) as cluster:
+        readers = [cluster.start(0, ["perl", "-e", script], stdin=subprocess.PIPE, stdout=subprocess.PIPE) for _ in range(3)]
+        assert all(reader.stdout.readline() for reader in readers)
+        pids = [program_of(reader) for reader in readers]
+        for node in (1, 2):
+            cluster.drill("pause", node)
+        try:
+            for reader, pid in zip(readers, pids):
+                print(file=reader.stdin, flush=True)
+                eventually(lambda: Path(f"/proc/{pid}/syscall").read_text().split()[3:4] == ["0x9"])  # the read's size
+            for pid in pids[1:]:
+                os.kill(pid, signal.SIGUSR1)
+                eventually(lambda: state(pid) == "D")
+            for reader, pid, fatal in zip(readers, pids, (signal.SIGKILL, signal.SIGTERM)):
+                os.kill(pid, fatal)
+                assert reader.wait(60) == -fatal
+        finally:
+            for node in (1, 2):
+                cluster.drill("resume", node)
+        assert readers[2].stdout.read() == "9"
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: inexact-statistics")
+def test_shm_lpid_tells_apart_processes_that_share_their_memory_and_end_together(run):
+    assert run(0, "sh", "-ec", "for _ in $(seq 50); do $0 together; done", BIN.parent / "tests/clients/sharer") == "last\n" * 50
 
 
 def test_shm_lpid_tells_apart_processes_that_share_their_memory(run):

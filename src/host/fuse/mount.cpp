@@ -126,7 +126,7 @@ void Mount::take(const fuse_in_header& header, std::span<const std::byte> body) 
     case FUSE_LOOKUP:
       return look_up(request, reinterpret_cast<const char*>(body.data()));
     case FUSE_GETATTR:
-      return answer(request, fuse_attr_out{.attr_valid = kForEver, .attr = status_of(header.nodeid)});
+      return answer_status(header, parse<fuse_getattr_in>(body));
     case FUSE_STATFS:  // process accounting pauses on a disk that looks full
       if (purpose_ == Purpose::Listings) return answer(request, fuse_statfs_out{{.bsize = kBlockSize}});
       return answer(request,
@@ -163,6 +163,9 @@ void Mount::take_for(File& file, const fuse_in_header& header, std::span<const s
       return file.on_ioctl(request, parse<fuse_ioctl_in>(body));
     case FUSE_READ: {
       const auto read = parse<fuse_read_in>(body);
+      // Only a read for the page cache, which all key spaces would share, has no lock owner.
+      if (purpose_ == Purpose::Listings && (read.read_flags & FUSE_READ_LOCKOWNER) == 0)
+        return fail(request.id, EINVAL);
       return file.on_read({request.id, request.thread, read.fh}, read.offset, read.size);
     }
     case FUSE_WRITE:
@@ -185,6 +188,18 @@ fuse_attr Mount::status_of(uint64_t node) const {
   return {.ino = node, .size = kFileSize, .mode = is_root ? S_IFDIR | 0500U : S_IFREG | 0600U, .nlink = 1};
 }
 
+// splice stops at the size that the kernel has cached, so a listing keeps the large one of its lookup. A
+// status that is invalidated on its way reaches stat, but not that cache. See
+// journal/bugs/script-misses-listing.md.
+void Mount::answer_status(const fuse_in_header& header, const fuse_getattr_in& query) {
+  if (purpose_ == Purpose::Listings && header.nodeid != FUSE_ROOT_ID) {
+    if ((query.getattr_flags & FUSE_GETATTR_FH) != 0) return fail(header.unique, EINVAL);  // SEEK_END
+    const fuse_notify_inval_inode_out status_only{.ino = header.nodeid, .off = -1};
+    send(0, -FUSE_NOTIFY_INVAL_INODE, std::as_bytes(std::span(&status_only, 1)));
+  }
+  answer(header.unique, fuse_attr_out{.attr_valid = kForEver, .attr = status_of(header.nodeid)});
+}
+
 // Gives one entry at a time.
 void Mount::list(RequestId request, uint64_t first) {
   for (uint64_t place = first; place < files_.size(); ++place) {
@@ -202,9 +217,12 @@ void Mount::look_up(RequestId request, std::string_view name) {
       std::ranges::find_if(files_, [&](const File* file) { return file != nullptr && file->name_ == name; });
   if (found == files_.end()) return fail(request, ENOENT);
   const uint64_t node = kFirstFile + (found - files_.begin());
-  answer(request,
-         fuse_entry_out{
-             .nodeid = node, .entry_valid = kForEver, .attr_valid = kForEver, .attr = status_of(node)});
+  fuse_entry_out entry{.nodeid = node,
+                       .entry_valid = kForEver,
+                       .attr_valid = purpose_ == Purpose::Listings ? 0 : kForEver,
+                       .attr = status_of(node)};
+  entry.attr.size = kFileSize;
+  answer(request, entry);
 }
 
 void Mount::answer_ioctl(RequestId request, int32_t result, std::span<const std::byte> data) {

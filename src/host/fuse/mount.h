@@ -20,7 +20,7 @@ using Handle = uint64_t;     // of an open file; counted up
 
 enum class Purpose : uint8_t {
   Holding,   // only root can open its files, which are endless
-  Listings,  // as in /proc, anyone can read its files, and they show no size
+  Listings,  // as in /proc, anyone can read its files, which show no size and refuse splice
 };
 
 struct Request {
@@ -102,6 +102,7 @@ class Mount {
   void take_for(File& file, const fuse_in_header& header, std::span<const std::byte> body);
   File* file_at(uint64_t node) const;
   fuse_attr status_of(uint64_t node) const;
+  void answer_status(const fuse_in_header& header, const fuse_getattr_in& query);
   void list(RequestId request, uint64_t first);
   void look_up(RequestId request, std::string_view name);
   void send(RequestId request, int error, std::span<const std::byte> first = {},

@@ -3,6 +3,8 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include "os/unix_socket.h"
 #include "warden/entry_packet.h"
 
@@ -10,7 +12,8 @@ namespace keyspan::listings {
 
 Folder::Folder(os::EventLoop& loop, sysv::Caller& caller, const std::filesystem::path& run_dir,
                const programs::SpaceFinder& space_of)
-    : mount_(loop, fuse::Purpose::Listings),
+    : loop_(loop),
+      mount_(loop, fuse::Purpose::Listings),
       queues_(mount_, "msg", sysv::Kind::Queue, caller, space_of),
       sets_(mount_, "sem", sysv::Kind::Set, caller, space_of),
       segments_(mount_, "shm", sysv::Kind::Segment, caller, space_of),
@@ -25,6 +28,18 @@ Folder::Folder(os::EventLoop& loop, sysv::Caller& caller, const std::filesystem:
     while (const os::Fd runner{accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC)})
       warden::send_packet(runner.get(), warden::EntryPacket::Welcome, {}, std::array{mount_.device()});
   });
+  loop.add(*this);
+}
+
+bool Folder::poll() {
+  if (loop_.turn_time() < next_check_) return false;
+  next_check_ = loop_.turn_time() + kSignalCheckInterval;
+  for (ListingFile* file : files_) file->let_killed_readers_go();
+  return false;
+}
+
+Time Folder::prepare_to_sleep() {
+  return std::ranges::any_of(files_, &ListingFile::has_signalled_readers) ? next_check_ : kNever;
 }
 
 }  // namespace keyspan::listings

@@ -20,12 +20,32 @@ void ListingFile::on_read(fuse::Request request, uint64_t offset, uint32_t size)
   if (offset != 0 && kept != texts_.end()) return answer({request, offset, size}, *kept->second);
   const absl::StatusOr<sysv::KeySpaceId> space = space_of_(request.thread);
   if (!space.ok()) return mount().fail(request.id, EACCES);
+  unanswered_.emplace(request.id, request.thread);
   waiting_.push_back({request, offset, size, *space, programs::proc::namespace_of(request.thread, "user")});
   start_walk();
 }
 
 void ListingFile::on_release(fuse::Handle handle) {
   if (const auto kept = texts_.extract(handle)) kept_bytes_ -= kept.mapped()->lines.size();
+}
+
+void ListingFile::on_interrupt(fuse::RequestId request) {
+  if (unanswered_.contains(request)) signalled_.insert(request);
+}
+
+// Other signals wait, since Linux's files never give EINTR.
+void ListingFile::let_killed_readers_go() {
+  for (const fuse::RequestId request : std::set(signalled_)) {
+    if (programs::proc::due_signals(unanswered_.at(request)).fatal == 0) continue;
+    claim(request);
+    mount().fail(request, EINTR);
+  }
+  std::erase_if(waiting_, [&](const Read& read) { return !unanswered_.contains(read.request.id); });
+}
+
+bool ListingFile::claim(fuse::RequestId request) {
+  signalled_.erase(request);
+  return unanswered_.erase(request) != 0;
 }
 
 void ListingFile::start_walk() {
@@ -40,6 +60,7 @@ void ListingFile::start_walk() {
   walk_.start(first.space, [this, reads = std::move(reads)](const Walk::Findings& findings) {
     const auto text = std::make_shared<const Text>(write_out(findings, reads.front()));
     for (const Read& read : reads) {
+      if (!claim(read.request.id)) continue;
       keep(read.request.handle, text);
       answer(read, *text);
     }

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
+#include <set>
 
 #include "fuse/mount.h"
 #include "listings/walk.h"
@@ -18,6 +20,11 @@ class ListingFile final : public fuse::File {
 
   void on_read(fuse::Request request, uint64_t offset, uint32_t size) override;
   void on_release(fuse::Handle handle) override;
+  void on_interrupt(fuse::RequestId request) override;
+
+  // The kernel reports only a read's first signal, so this is due at intervals while any has had one.
+  void let_killed_readers_go();
+  bool has_signalled_readers() const { return !signalled_.empty(); }
 
  private:
   // Beyond this the texts of the oldest open files go, and those give ENOMEM until they are rewound.
@@ -36,6 +43,7 @@ class ListingFile final : public fuse::File {
     int error = 0;  // given in place of the file's end
   };
 
+  bool claim(fuse::RequestId request);  // false if it has had its answer
   void start_walk();
   Text write_out(const Walk::Findings& findings, const Read& read) const;
   void keep(fuse::Handle handle, std::shared_ptr<const Text> text);
@@ -46,6 +54,8 @@ class ListingFile final : public fuse::File {
   Walk walk_;
   std::deque<Read> waiting_;  // for a walk that has yet to start; at most one for each thread
   std::map<fuse::Handle, std::shared_ptr<const Text>> texts_;
+  std::map<fuse::RequestId, pid_t> unanswered_;
+  std::set<fuse::RequestId> signalled_;  // among those
   size_t kept_bytes_ = 0;
 };
 

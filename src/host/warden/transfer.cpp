@@ -6,7 +6,6 @@
 #include <sys/ptrace.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
-#include <sys/sysmacros.h>
 #include <sys/uio.h>
 
 #include <algorithm>
@@ -172,10 +171,12 @@ bool Transfer::waits_for_all() {
   const uint64_t call = first_.orig_rax;
   if (call == SYS_getrandom || call == SYS_io_getevents) return true;
   const os::Fd file = copy_file();
-  struct stat kind{};
-  if (fstat(file.get(), &kind) != 0 || (fcntl(file.get(), F_GETFL) & O_NONBLOCK) != 0) return false;
-  if (call == SYS_read) return S_ISCHR(kind.st_mode) && major(kind.st_rdev) == kMemoryDevices;
-  if (!S_ISSOCK(kind.st_mode)) return !S_ISREG(kind.st_mode) || call == SYS_sendfile;
+  struct statx kind{};  // from the cache, since the file may be one that the agent serves
+  if (statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE, &kind) != 0 ||
+      (fcntl(file.get(), F_GETFL) & O_NONBLOCK) != 0)
+    return false;
+  if (call == SYS_read) return S_ISCHR(kind.stx_mode) && kind.stx_rdev_major == kMemoryDevices;
+  if (!S_ISSOCK(kind.stx_mode)) return !S_ISREG(kind.stx_mode) || call == SYS_sendfile;
 
   if (option_of<int>(file, SO_TYPE) == SOCK_STREAM) {
     is_sandboxed_ = has_own_filter(thread_);
