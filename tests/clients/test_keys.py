@@ -155,6 +155,16 @@ def test_a_renamed_file_and_its_successor_have_two_keys_on_a_path_that_two_machi
     assert set_of(cluster, 1, DYNAMIC, f"{folder}/a") != set_of(cluster, 1, DYNAMIC, f"{folder}/old")
 
 
+@pytest.mark.parametrize("first, second", [("a", "old"), ("old", "a")])
+def test_a_renamed_file_and_its_successor_earn_a_warning(cluster, key, first, second):
+    folder = own_files(cluster, key, "a")
+    for node in (0, 1):
+        set_of(cluster, node, DYNAMIC, f"{folder}/a")
+    cluster.run(1, ["sh", "-ec", f"cd {folder}; mv a old; touch a"])
+    set_of(cluster, 1, DYNAMIC, f"{folder}/{first}")
+    assert "to another file too" in cluster.run(1, [DYNAMIC, "get", f"{folder}/{second}", "ftok"]).stderr
+
+
 def test_containers_that_bind_different_folders_at_one_path_stay_apart(cluster, key):
     folder = own_files(cluster, key, "one", "two", "point")
 
@@ -168,6 +178,11 @@ def test_containers_that_bind_different_folders_at_one_path_stay_apart(cluster, 
 
 @both_ways
 def test_an_own_formula_that_splits_a_path_earns_a_warning(cluster, key, program):
+    # An inode number that another node's key file has had would rightly earn the first node a warning too.
+    use_inodes = "do { open my $file, '+>', undef or die; $inode = (stat $file)[1] } until $inode > $ARGV[0]; print $inode"
+    highest = 0
+    for node in (2, 1, 0):
+        highest = int(cluster.run(node, ["env", "TMPDIR=/dev/shm", "perl", "-e", use_inodes, highest]).stdout)
     path = own_files(cluster, key, "a") + "/a"
     first, second = (cluster.run(node, [program, "get", path, "plain"]).stderr for node in (0, 1))
     assert first == "" and "made from stat" in second

@@ -8,7 +8,7 @@
 namespace keyspan::sysv {
 
 // Keeps the names of different facts apart.
-enum class Topic : uint64_t { PathsKey = 1, FilesKey, KeysFile, MappedPath, SemaphoreLink };
+enum class Topic : uint64_t { PathsKey = 1, FilesKey, KeysFile, MappedPath, SemaphoreLink, KeysLastUse };
 
 // Never 0.
 template <class... Parts>

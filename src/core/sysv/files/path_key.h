@@ -22,6 +22,7 @@ struct PathKey {
   int error = 0;
   uint32_t key = 0;
   bool has_other_key = false;  // the file was given another, under another name
+  bool is_shared = false;      // this machine last gave the key to another file, under another name
   bool record_lost = false;
 };
 
@@ -39,6 +40,7 @@ class PathKeySearch {
     if (of_file.value != known) ask(of_file);
     result_.key = of_file.value & kFileKeyMask;
     result_.has_other_key = known != 0 && (known & kFileKeyMask) != result_.key;
+    result_.is_shared = follows_another_file(of_file.value);
     return result_;
   }
 
@@ -64,6 +66,19 @@ class PathKeySearch {
   uint64_t fail(int error) {
     if (result_.error == 0) result_.error = error;
     return 0;
+  }
+
+  // As after `mv a old; touch a` on a fixed path. Either file may come second, so both uses are noted.
+  bool follows_another_file(uint64_t claim) {
+    constexpr uint64_t kPathBits = (uint64_t{1} << 30) - 1;
+    constexpr uint64_t kFileBits = Memo::kValueMask & ~kPathBits;
+    Memo use{
+        .name = digest(Topic::KeysLastUse, claim, file_.device), .author = file_.device, .expendable = 1};
+    const uint64_t last = ask(use).claim;
+    use.value = (digest(file_.inode) & kFileBits) | (path_name() & kPathBits);
+    const uint64_t change = use.value ^ last;
+    if (change != 0) ask(use);
+    return last != 0 && (change & kFileBits) != 0 && (change & kPathBits) != 0;
   }
 
   bool holds_key(uint64_t claim, uint64_t author) {

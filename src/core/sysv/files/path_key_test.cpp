@@ -83,6 +83,16 @@ TEST_F(PathKeys, SaysWhenTwoNamesOfAFileHaveTwoKeys) {
   EXPECT_TRUE(found.key == 12 && found.has_other_key);
 }
 
+TEST_F(PathKeys, SaysWhenTwoFilesUnderTwoNamesHaveOneKey) {
+  for (const uint64_t machine : {1, 2, 3}) EXPECT_FALSE(search({machine, 12}, 'a').is_shared);
+  EXPECT_FALSE(search({1, 13}, 'a').is_shared);  // replaced
+  EXPECT_TRUE(search({1, 12}, 'o').is_shared);
+  EXPECT_FALSE(search({2, 12}, 'o').is_shared);  // renamed
+  EXPECT_TRUE(search({2, 13}, 'a').is_shared);
+  EXPECT_FALSE(search({3, 12}, 'o').is_shared);
+  EXPECT_FALSE(search({3, 12, 2}, 'a').is_shared);  // the renamed one is gone, since this has its inode
+}
+
 TEST_F(PathKeys, EachKeySpaceHasItsOwn) {
   key({1, 12}, 'a');
   space_ = 2;

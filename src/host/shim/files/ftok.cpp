@@ -69,6 +69,12 @@ ClusterKey key_of_path(const Sighting& file, uint32_t own_key) {
             "ftok has given this file another key under another name, since another machine has used this "
             "path. Use one name for it everywhere: "};
   }
+  if (found.is_shared) {
+    return {
+        found.key,
+        "ftok has given this file's key to another file too, since a path that several machines use keeps "
+        "its key when its file is renamed. If both are in use, put the new file at a new path: "};
+  }
   if (file.exported != 0 && found.key != own_key) {
     return {found.key,
             "ftok gives this file the key of another machine's local file. If a third mounts it from here, "
