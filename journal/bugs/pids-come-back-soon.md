@@ -15,12 +15,25 @@ The model tester `t3-clients` found it. With 2,100 live tasks on a node, each fo
 Init kept up to 25,000 pids in reserve, so that it could sleep for 100 ms. It now sleeps for at most 16 ms, which takes 4,000. So a range of 27,000, which allows 155 nodes, goes round in 23,000 forks where it took 13,500.
 A range of 37,000 allows 113 nodes, and passes Linux's 32,768. Init wakes more often on such a node, but still half as often as with the default. The test is `test_most_of_a_large_range_goes_round`.
 
-**What stays** is `pids-come-back-soon`: 2,000 forks with the default range. Linux has 4,194,304 pids, so above 128 nodes no division gives each 32,768. These were weighed and not built:
+## Graded ranges by default
+
+The default of 4,000 still gave a pid back after 2,000 forks, even on three nodes. With no setting, the council now gives 16 nodes 37,000 pids, 144 nodes 14,000, 230 nodes 4,000, and the rest 1,000. So 1,055 fit, where 1,048 did.
+The price falls on nodes beyond the 390th, which get fewer than before. The council warns of each, and `pids_per_node = 4000` restores the old division.
+
+| Division | Verdict |
+|---|---|
+| Never below 4,000 | 1,000 nodes leave enough for only 5 large ranges. Not built. |
+| 22,000 for 150 nodes | The 151st would get 1,000. Not built. |
+| A fixed zone for each grade | Once a zone is full, a node that restarts gets its dead processes' pids at once. Not built. |
+| **A quota for each grade, and one cursor through all pids** | Chosen. Every size is a multiple of 1,000, so no gap is wasted. |
+
+The log stores 0 for this setting, and its format is the same. A log that holds 4,000 keeps it, and admits agents with no setting. The tests are `Pids.*` in `unit.council`, and `test_no_pid_comes_back_before_linuxs_smallest_round`.
+
+**What stays** is `pids-come-back-soon` from the 17th node on, and it is silent up to the 390th. Linux has 4,194,304 pids, so above 128 nodes no division gives each 32,768. These were weighed and not built:
 
 | Option | Obstacle |
 |---|---|
 | A larger default | A cluster of over 155 nodes with default settings would stop admitting them, and a stored log's 4,000 would no longer match its agents' settings. |
 | Large ranges that shrink as nodes join | A live process cannot give its pid back. |
-| Large ranges for the first nodes only | The rest would get fewer than the 4,000 tasks that the manual promises. |
 | A warning at each rewind | Every shell loop would get it. |
 | A warning for a message older than the process whose pid is its type | Shot numbers and pids overlap, so right programs would get it. A stale pid in a segment cannot be seen at all. |

@@ -141,14 +141,26 @@ def test_pids_go_round_beside_a_lower_half_that_is_full(cluster):
     assert shortest_return(cluster, live, PIDS) > (PIDS - live) // 3
 
 
+def distinct_pids(cluster, turns):
+    script = f"""from ctypes import *
+libc, thread, id = CDLL(None), c_void_p(), c_long()
+for _ in range({turns}):
+    assert libc.pthread_create(byref(thread), None, libc.gettid, None) == libc.pthread_join(thread, byref(id)) == 0
+    print(id.value)"""
+    return len(set(cluster.run(0, ["/usr/bin/python3", "-c", script], timeout=600).stdout.split()))
+
+
 def test_most_of_a_large_range_goes_round(tmp_path):
     (tmp_path / "config.toml").write_text("pids_per_node = 14000\n")
     with LocalCluster(1, ["--config", tmp_path / "config.toml"]) as cluster:
-        script = "import threading\nfor _ in range(9000): thread = threading.Thread(); thread.start(); thread.join(); print(thread.native_id)"
-        assert len(set(cluster.run(0, ["/usr/bin/python3", "-c", script]).stdout.split())) == 9000
+        assert distinct_pids(cluster, 9000) == 9000
+
+
+def test_no_pid_comes_back_before_linuxs_smallest_round():
+    with LocalCluster(3) as cluster:
+        assert distinct_pids(cluster, 32768) == 32768
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: pids-come-back-soon")
-def test_no_pid_comes_back_before_linuxs_smallest_round():
-    with LocalCluster(3) as cluster:
-        assert shortest_return(cluster, 0, 4500) == 4500
+def test_no_pid_comes_back_soon_in_the_range_of_a_large_clusters_node(cluster):
+    assert distinct_pids(cluster, 2 * PIDS) == 2 * PIDS

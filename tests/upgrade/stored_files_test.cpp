@@ -144,7 +144,8 @@ TEST_F(LogOf050, GivesItsSettingsAndTheMapThatItsWriterShowed) {
   config.settings.copies = 2;
   agent::read_config_file(stored_files / "0.5.0/keyspan.toml", config);
   EXPECT_FALSE(config.settings.pages.strict_saves);
-  EXPECT_TRUE(state_.map.settings == config.settings);
+  EXPECT_TRUE(council::suits(config.settings, state_.map.settings));
+  EXPECT_EQ(state_.map.settings.pids_per_node, 4000U);
   EXPECT_EQ(state_.map.version, 12U);
   EXPECT_THAT(members(),
               ElementsAre("node1 67363125dba5558a 127.1.0.101:7460  #2 pids 5000+4000 heads 1023 of 2046",

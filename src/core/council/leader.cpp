@@ -207,7 +207,7 @@ void Leader::step() {
     return;
   }
   // Voters that were refused for their settings can outlive all the nodes that had the cluster's.
-  if (map().settings != context_.settings && is_deserted(map())) {
+  if (!suits(context_.settings, map().settings) && is_deserted(map())) {
     spdlog::warn("council: no node with the cluster's settings is left, so it starts anew with this node's");
     started_anew_ = true;
     raft_.propose(as_change(empty_cluster(context_, map().version + 1)));

@@ -41,7 +41,7 @@ class Participant::Impl {
         raft_(context_, storage),
         lease_client_(context_, listener),
         lease_relay_(context_, lease_client_.map()) {
-    KS_CHECK(!context_.configured.empty() && settings.copies > 0 && settings.pids_per_node > 0);
+    KS_CHECK(!context_.configured.empty() && settings.copies > 0);
     context_.post.set_carriers(std::bind_front(&Impl::next_carrier, this));
   }
 

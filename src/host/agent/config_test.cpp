@@ -46,13 +46,14 @@ TEST(Config, ValuesArriveInTheirUnits) {
   EXPECT_EQ(got.cache.capacity, uint64_t{8} << 30);
   EXPECT_EQ(got.settings, (Settings{.copies = 3,
                                     .lease = 5s,
+                                    .pids_per_node = council::kGradedPids,
                                     .pages = {.strict_saves = false},
                                     .limits = {.msgmax = 100, .shmmax = uint64_t{8} << 30}}));
 }
 
 TEST(Config, DefaultsAreSafe) {
   const node::Options got = options(kCouncil);
-  EXPECT_EQ(got.settings, Settings{.copies = 2});
+  EXPECT_EQ(got.settings, (Settings{.copies = 2, .pids_per_node = council::kGradedPids}));
   EXPECT_GT(got.cache.capacity, 0U);
   EXPECT_EQ(to_string(got.council.front()), "127.0.0.1:7460");
   EXPECT_EQ(options("council = ['127.0.0.1']").settings.copies, 1);
@@ -70,7 +71,7 @@ TEST(Config, AFileSavedOnWindowsReadsTheSame) {
   EXPECT_EQ(read("\xef\xbb\xbf"
                  "copies = 3\r\n[limits]\r\nsemopm = 7\r\n")
                 .settings,
-            (Settings{.copies = 3, .limits = {.semopm = 7}}));
+            (Settings{.copies = 3, .pids_per_node = council::kGradedPids, .limits = {.semopm = 7}}));
 }
 
 TEST(Config, AMistakeIsNamedWithItsLine) {

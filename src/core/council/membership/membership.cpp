@@ -10,16 +10,13 @@ namespace keyspan::council {
 namespace {
 
 constexpr Duration kLongestHold = 60s;
-constexpr uint32_t kFirstPid = 1000;
-constexpr uint32_t kPidLimit = 4194304;
-
-size_t pid_range_count(const Settings& settings) { return (kPidLimit - kFirstPid) / settings.pids_per_node; }
 
 std::string describe_difference(const Settings& ours, const Settings& theirs) {
   std::vector<const char*> names;
   if (ours.copies != theirs.copies) names.push_back("copies");
   if (ours.lease != theirs.lease) names.push_back("lease");
-  if (ours.pids_per_node != theirs.pids_per_node) names.push_back("pids_per_node");
+  if (!suits({.pids_per_node = theirs.pids_per_node}, {.pids_per_node = ours.pids_per_node}))
+    names.push_back("pids_per_node");
   if (ours.pages != theirs.pages) names.push_back("pages.strict_saves");
   if (ours.object_shards != theirs.object_shards) names.push_back("object_shards");
   if (ours.page_shards != theirs.page_shards) names.push_back("page_shards");
@@ -66,7 +63,7 @@ bool Membership::in_favour(const Contact& contact) const {
 void Membership::decide(Delta& delta) {
   const ClusterMap& map = ledger_.map();
   hold_expulsions_if_most_are_silent();
-  pid_range_taken_.clear();
+  pid_ranges_.begin(map, delta.last_incarnation);
   choose_drains();
   // Every delta goes to every member, so a crowd is let in by the batch.
   const bool door_is_open = roster_.contacts().size() <= kCrowd || context_.now() >= door_opens_at_;
@@ -183,7 +180,7 @@ bool Membership::is_one_of_several(std::string_view domain) const {
 void Membership::consider_applicant(NodeId node, Contact& contact, Delta& delta) {
   if (!contact.responsive() || !contact.hello->application) return;
   const Application& application = *contact.hello->application;
-  if (application.settings != ledger_.map().settings) {
+  if (!suits(application.settings, ledger_.map().settings)) {
     if (contact.refusal.empty()) {
       contact.refusal = describe_difference(ledger_.map().settings, application.settings);
     }
@@ -256,31 +253,23 @@ Expulsion Membership::grounds(const Member& member, const Contact& contact) cons
   return contact.silent && now >= no_expulsion_until_ ? Expulsion::Silent : Expulsion::None;
 }
 
-// Ranges are handed out in rotation, so that a dead process's pid stays unused for as long as possible.
 void Membership::admit(Member& member, Contact& contact, Delta& delta) {
-  const Settings& settings = ledger_.map().settings;
-  const size_t ranges = pid_range_count(settings);
-  if (pid_range_taken_.empty()) {
-    pid_range_taken_.resize(ranges);
-    for (const auto& [node, other] : ledger_.map().members) {
-      if (other.pids.count > 0) pid_range_taken_[(other.pids.first - kFirstPid) / other.pids.count] = true;
-    }
-  }
-  for (size_t tried = 0; tried < ranges; ++tried) {
-    const size_t range = (delta.last_incarnation + tried) % ranges;
-    if (pid_range_taken_[range]) continue;
-    pid_range_taken_[range] = true;
-    member.incarnation = ++delta.last_incarnation;
-    member.pids = {static_cast<uint32_t>(kFirstPid + range * settings.pids_per_node), settings.pids_per_node};
-    member.expulsion = Expulsion::None;
-    contact.leased_at = context_.now();
-    contact.hello->vacant = false;
-    contact.refusal.clear();
-    spdlog::info("council: {} is admitted as incarnation {}", member.name, member.incarnation);
+  const std::optional<PidRange> pids = pid_ranges_.take(ledger_.map(), delta.last_incarnation);
+  if (!pids) {
+    contact.refusal = "all pid ranges are taken; restart the cluster with a smaller pids_per_node";
     return;
   }
-  contact.refusal =
-      fmt::format("all {} pid ranges are taken; restart the cluster with a smaller pids_per_node", ranges);
+  member.incarnation = ++delta.last_incarnation;
+  member.pids = *pids;
+  member.expulsion = Expulsion::None;
+  contact.leased_at = context_.now();
+  contact.hello->vacant = false;
+  contact.refusal.clear();
+  spdlog::info("council: {} is admitted as incarnation {}", member.name, member.incarnation);
+  if (ledger_.map().settings.pids_per_node == kGradedPids && pids->count < Settings{}.pids_per_node) {
+    spdlog::warn("council: only {} pids are left for {}; set pids_per_node to divide them evenly",
+                 pids->count, member.name);
+  }
 }
 
 size_t Membership::count_shards(NodeId node) const {

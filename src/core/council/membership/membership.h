@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "council/map/delta.h"
+#include "council/membership/pid_ranges.h"
 #include "council/membership/roster.h"
 #include "council/membership/seating.h"
 
@@ -65,7 +66,7 @@ class Membership {
   Time no_expulsion_until_ = kLongAgo;
   Time hold_ends_at_ = kNever;
   Time door_opens_at_ = kLongAgo;
-  std::vector<bool> pid_range_taken_;  // made on demand, for one decision
+  PidRanges pid_ranges_;
 };
 
 // Reasons, for logs and for the node itself.

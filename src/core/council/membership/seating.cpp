@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/probe.h"
+#include "council/membership/pid_ranges.h"
 
 namespace keyspan::council {
 namespace {
@@ -101,7 +102,7 @@ std::optional<Voter> Seating::best_candidate() const {
     const Member* member = map.find(node);
     // An agent that waits for its predecessor's lease to end can already vote.
     const std::optional<Application>& application = contact.hello->application;
-    if (member == nullptr && !(application && application->settings == map.settings)) continue;
+    if (member == nullptr && !(application && suits(application->settings, map.settings))) continue;
     const Fitness fit = fitness(node, contact.address);
     const std::tuple rank(node != slow_learner_, fit, learner_ && learner_->node == node,
                           !shares_domain(member));
