@@ -22,6 +22,9 @@ From 2.34, glibc sets its handler inside the first `pthread_cancel`, which is of
 | Stay deferred, and let the wrapper wake the thread | A cancellation that missed the wrapper would never wake it. |
 | Catch the unwinding and put the message back | Another receiver may have seen the queue without it, and a send cannot be taken back. |
 
-**What is left.** glibc acts as it does on Linux if no spare thread can be started, or if a handler of the program's runs on top of the call just then. A static glibc program does not use the wrapper, and was not measured.
+**What is left.** glibc acts as it does on Linux if no spare thread can be started, or if a handler of the program's runs on top of the call just then.
+
+**Open for static glibc programs,** which do not use the wrapper. A busy worker lost 17 messages in 30 cancellations, against 26 in 0.5.0 and none on Linux. A sleeping one lost 41 in 100, against 1 in 0.5.0. Dynamic programs now lose none in either case.
+The tracer could keep the signal blocked from a successful call until the thread's next system call. That was not built: a thread whose own cancellation is asynchronous might never make one.
 
 **Tests.** `test_a_cancelled_worker_loses_no_message` in `clients.receivers`, and `test_a_cancelled_call_has_had_no_effect` in `clients.held_calls`, which covers `msgsnd` and first cancellations. 0.5.0 passed the second, and Linux with glibc 2.36 failed it three times of three.

@@ -56,6 +56,9 @@ figures suggest 75 to 80 µs.
 A `semop` with its operations on the stack now takes its thread two system calls, `gettid` and the ioctl. The agent makes two reads of `/dev/fuse`, of which the second finds nothing,
 one look at the door, one BPF run and one write. A claim adds a read. Those are counted from the code.
 
+A program whose every call needs a visit pays more, since the held ioctl adds two ptrace stops. A dynamic musl program's `semop` took 240 and 278 µs, against 136 and 148 µs in 0.5.0. A glibc program's took 61 against 29 µs.
+Those are means of 2,000 calls, on four cores of a busy guest.
+
 ## What is not held
 - `shmat`, `shmdt` and a thread's first call take several steps, and still block signals. So the handlers' guards stay, and a worker can still take a signal there.
 - `shmdt` is held only from just after its `munmap`. Counting the detach first would leave a mapping that the pager no longer guards. A stop in that gap is still covered by the

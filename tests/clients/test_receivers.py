@@ -59,8 +59,8 @@ int main(void) {
 }"""
 
 
-def build(source, folder):
-    run_checked(["gcc", "-x", "c", "-", "-o", folder / "user"], input=source)
+def build(source, folder, *flags):
+    run_checked(["gcc", *flags, "-x", "c", "-", "-o", folder / "user"], input=source)
     return folder / "user"
 
 
@@ -83,6 +83,7 @@ def test_a_handler_that_jumps_loses_no_message(roomy, tmp_path, size):
     assert roomy.run(0, [build(JUMPER, tmp_path), size]).stdout == "0"
 
 
-def test_a_cancelled_worker_loses_no_message(roomy, tmp_path):
+@pytest.mark.parametrize("linking", ["-pie", pytest.param("-static", marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: cancel-loses-message"))])
+def test_a_cancelled_worker_loses_no_message(roomy, tmp_path, linking):
     """Linux is no judge here, since glibc before 2.41 has a short gap of its own."""
-    assert roomy.run(0, [build(CANCELLER, tmp_path)]).stdout == "0"
+    assert roomy.run(0, [build(CANCELLER, tmp_path, linking)]).stdout == "0"
