@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/aio_abi.h>
 #include <linux/openat2.h>
+#include <poll.h>
 #include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -194,6 +195,24 @@ static void release_beside_many(void) {
   }
 }
 
+static void* fill_a_pipe(void* end) {
+  while (write(*(int*)end, memory, kPage) > 0) continue;
+  exit(1);
+}
+
+// Stores and releases while a thread sleeps in a write of the page to a full pipe.
+static void release_beside_a_full_pipe(void) {
+  static int ends[2];
+  pthread_t thread;
+  if (pipe(ends) != 0) exit(1);
+  pthread_create(&thread, NULL, fill_a_pipe, &ends[1]);
+  while (poll(&(struct pollfd){.fd = ends[1], .events = POLLOUT}, 1, 0) != 0) usleep(1000);
+  for (int i = 0; i < 5; i++) {
+    memory[kPage - 2]++;
+    printf("%d\n", post());
+  }
+}
+
 static void release_and_detach(void) {
   memory[0]++;
   const int posted = post();
@@ -225,6 +244,7 @@ int main(int argc, char** argv) {
   if (!strcmp(action, "pipe")) lend_to_a_pipe();
   if (!strcmp(action, "sending")) release_beside_a_write();
   if (!strcmp(action, "streaming")) release_beside_many();
+  if (!strcmp(action, "piping")) release_beside_a_full_pipe();
   if (!strcmp(action, "release")) release_and_detach();
   if (!strcmp(action, "beside")) work_beside();
   if (!strcmp(action, "dirty")) memory[kPage - 2]++, transfer_once(NULL);

@@ -157,6 +157,11 @@ def test_a_page_that_was_given_to_a_pipe_is_saved_at_a_release(cluster, key, sta
     assert holder.communicate("\n", timeout=60)[0] == "ELF\n"
 
 
+@both_programs
+def test_a_write_to_a_full_pipe_holds_up_no_release(cluster, key, program):
+    assert cluster.run(0, [program, "piping", key]).stdout == "0\n" * 5
+
+
 @pytest.mark.parametrize("route", ["write", "aio_write"])
 def test_a_release_waits_for_a_transfer_out_of_a_written_page(cluster, hold, route):
     holder, gate = hold("sending", route)

@@ -65,6 +65,9 @@ class Puppet:
         """Returns once its socket has closed."""
         with contextlib.suppress(ProcessLookupError):
             os.kill(self.pid, signal.SIGKILL)
+        self.await_end()
+
+    def await_end(self):
         with pytest.raises(Ended):
             self.result()
 
@@ -84,7 +87,7 @@ class Objects:
             listed = ask(run.cluster, 0, "objects")["objects"]
             return id, [int(name[4:]) for one in listed if one["key"] == key for name in one["chain"]]
 
-        self.set, self.chain = make("libc.semget({}, 2, 0o1600)")
+        self.set, self.chain = make("libc.semget({}, 3, 0o1600)")
         made = (make("libc.shmget({}, 4096, 0o1600)") for _ in range(500))
         self.segment = next(id for id, chain in made if chain == self.chain)
         assert maker(f"semctl({self.set}, SETVAL, 0, {FULL})") == 0
@@ -113,7 +116,9 @@ def test_a_node_fails_during_an_inquiry(scenario, role, fault):
         asked = max(set(run.up) - {*objects.chain})  # no voter, if it can be helped
         asker = min(set(run.up) - {*objects.chain, asked})
         victim = {"asked": asked, "home": objects.chain[0], "tail": objects.chain[-1]}[role]
-        doomed, survivor = (Puppet(run, asked, cleanup) for _ in range(2))
+        doomed, survivor, leaver = (Puppet(run, asked, cleanup) for _ in range(3))
+        witness = Puppet(run, asker, cleanup)
+        assert leaver(f"semop({objects.set}, (2, 5, 0), (2, 1, UNDO))") == 0
         observers = {Puppet(run, asker, cleanup): question for question in objects.questions()}
         for holder in (doomed, survivor):
             objects.hold(holder)
@@ -122,6 +127,7 @@ def test_a_node_fails_during_an_inquiry(scenario, role, fault):
         with run.fault("endanger", asked):
             doomed.kill()  # first, since its end waits for its node; the survivor's is asked
             run.cluster.drill("pause", asked)
+            os.kill(leaver.pid, signal.SIGKILL)  # this end is held across the fault
             for observer, question in observers.items():
                 observer.begin(question)
             run.work(0.1)
@@ -130,6 +136,9 @@ def test_a_node_fails_during_an_inquiry(scenario, role, fault):
         run.up.remove(victim)
         if (role, fault) != ("asked", "crash"):
             run.cluster.drill("resume", asked)
+        if role != "asked":
+            leaver.await_end()
+            assert witness(f"semctl({objects.set}, GETVAL, 2)") == 5
         counts = [observer.result() for observer in observers]
         run.await_expulsion(victim)
         run.restart(victim) if fault == "crash" else run.heal()
@@ -140,6 +149,7 @@ def test_a_node_fails_during_an_inquiry(scenario, role, fault):
         assert not (survived and role == "asked")
         assert set(counts) <= ({1} if survived else {0} if role == "asked" else {0, 1}), counts
         assert [observer(question) for observer, question in observers.items()] == [int(survived)] * 4
+        assert witness(f"semctl({objects.set}, GETVAL, 2)") == 5
     run.verdict()
 
 
