@@ -14,7 +14,7 @@ def test_each_call_fails_as_on_linux(cluster, name):
     assert cluster.run(0, [program]).stdout == expected
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: sandboxed-bad-pointer-crashes")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: sandboxed-bad-pointer-crashes")
 def test_so_does_unlink_under_a_programs_own_filter(cluster):
     script = """import ctypes, struct
 libc, allow = ctypes.CDLL(None), ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0x7fff0000))

@@ -11,8 +11,8 @@ from support import comes_true, program_of, state
 CLIENTS = BIN.parent / "tests/clients"
 
 
-def known(name):
-    return pytest.mark.xfail(raises=AssertionError, reason=f"known issue: {name}")
+def known(name, is_race=False):
+    return pytest.mark.xfail(strict=not is_race, raises=AssertionError, reason=f"known issue: {name}")
 
 
 @known("listings-miss-other-nodes")
@@ -22,13 +22,13 @@ def test_a_listing_of_processes_has_those_of_other_nodes(cluster):
     assert pid in cluster.run(0, ["ls", "/proc"]).stdout.split()
 
 
-@known("first-inline-call-eintr")
+@known("first-inline-call-eintr", is_race=True)
 def test_a_first_inline_call_that_cannot_sleep_gives_no_eintr(cluster):
     for _ in range(20):
         assert "Interrupted" not in cluster.run(0, [CLIENTS / "sleeper", "first"], check=False).stdout
 
 
-@known("state-s-in-a-call")
+@known("state-s-in-a-call", is_race=True)
 def test_a_reader_outside_sees_no_state_s_during_calls_that_cannot_sleep(cluster):
     script = '$| = 1; $set = semget 0, 1, 0600; print "\\n"; 1 while semctl $set, 0, 12, 0'  # GETVAL
     with cluster.start(0, ["perl", "-e", script], stdout=subprocess.PIPE) as caller:
@@ -65,6 +65,6 @@ def test_a_library_can_read_the_programs_status_stream_as_wide_characters(cluste
     assert cluster.run(0, [tmp_path / "user"], check=False).returncode == ord("N")
 
 
-@known("attach-steals-mains-signal")
+@known("attach-steals-mains-signal", is_race=True)
 def test_an_attach_takes_no_signal_that_is_due_in_the_first_thread(cluster):
     assert cluster.run(0, [CLIENTS / "sleeper", "attach"], check=False).stdout == ""

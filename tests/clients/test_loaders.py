@@ -42,7 +42,7 @@ def test_a_library_may_define_names_that_the_shim_has(cluster, tmp_path, library
 
 @pytest.mark.parametrize("names", [
     "wait send kill access flock system clone",
-    pytest.param("read write open stat", marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: shim-takes-library-names")),
+    pytest.param("read write open stat", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: shim-takes-library-names")),
 ], ids=["versioned", "plain"])
 @pytest.mark.parametrize("definition, use", [("int NAME = 7;", "NAME"), ("int NAME(void) { return 7; }", "NAME()")], ids=["variable", "function"])
 def test_a_library_keeps_what_it_calls_by_a_common_word(cluster, tmp_path, names, definition, use):

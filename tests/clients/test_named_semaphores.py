@@ -352,7 +352,7 @@ def test_a_static_removal_frees_a_musl_semaphores_name(cluster, name, musl):
     assert answers(cluster, 1, f"open:{name}:c:0600:1", program=musl) == ["0"]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: semaphore-file-is-dangling")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: semaphore-file-is-dangling")
 def test_chmod_of_a_semaphores_file_lets_others_open_it(cluster, name):
     answers(cluster, 0, f"open:{name}:c:0600:0")
     cluster.run(0, ["chmod", "666", f"/dev/shm/sem.{name[1:]}"], check=False)
@@ -482,7 +482,7 @@ def test_a_lock_that_is_tried_once_earns_none(cluster, key, tmp_path):
 
 @pytest.mark.parametrize("program, lock", [
     (STATIC, "mutex"),
-    pytest.param(USER, "spin", marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: file-lock-splits")),
+    pytest.param(USER, "spin", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: file-lock-splits")),
 ], ids=["static", "hand-made"])
 def test_a_lock_that_is_made_unseen_in_a_mapped_file_is_not_silent(cluster, key, tmp_path, program, lock):
     (tmp_path / "file").write_bytes(bytes(4096))

@@ -11,8 +11,8 @@ from localcluster import eventually
 from support import configured, program_of
 
 
-def known(name):
-    return pytest.mark.xfail(raises=AssertionError, reason=f"known issue: {name}")
+def known(name, is_race=False):
+    return pytest.mark.xfail(strict=not is_race, raises=AssertionError, reason=f"known issue: {name}")
 
 
 @known("user-gets-userfaultfd")
@@ -20,7 +20,7 @@ def test_a_user_cannot_make_a_privileged_userfaultfd(site):
     assert site.rogue("error_of(lambda: Pager().new_userfault())") is not None
 
 
-@pytest.mark.parametrize("home", [0, pytest.param(1, marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: user-sees-past-hidepid"))], ids=["same-node", "other-node"])
+@pytest.mark.parametrize("home", [0, pytest.param(1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: user-sees-past-hidepid"))], ids=["same-node", "other-node"])
 def test_hidepid_hides_other_users_programs(site, home):
     others = site.user(61005, home)("os.getpid()")
     look = f"test -e /proc/$$/cmdline && ipcmk --shmem 1 >/dev/null && ls /proc/{others}/cmdline 2>&1 | grep -c 'No such'"
@@ -40,7 +40,7 @@ def test_a_user_cannot_keep_a_page_from_other_nodes(site):
     assert select.select([other.process.stdout], [], [], 8)[0]
 
 
-@known("user-stalls-agent")
+@known("user-stalls-agent", is_race=True)
 def test_one_stalled_write_after_another_stalls_nobody_else(site):
     """A user with subordinate ids gets patience for each. The bystander must be served while the holder lives."""
     served_in_time = []
