@@ -157,11 +157,12 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [he roofline of a call](measurements/roofline-of-a-call.md)
 - [What each size showed](measurements/scale.md)
 - [Time to an image on one machine](measurements/time-to-an-image.md)
+- [What holding calls and exits costs](measurements/cost-of-the-holds.md)
 
 ## Bugs
 
 One file for each bug found since 0.4.0: who found it, its cause, the fix, its test and its cost. All testers are models.
-There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md), and an account of [weak tests](bugs/weak-tests.md).
+There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0's](bugs/verdicts-on-0.5.0.md), and an account of [weak tests](bugs/weak-tests.md).
 
 | Bug | What went wrong |
 |---|---|

@@ -51,7 +51,7 @@ init decides, and the server is on every call's path.
 | held | 130; 91 | 897; 473 |
 
 The noise is larger than the difference, and neither side could poll much. On an idle machine 0.5.0 took 53 µs, because its caller polled. A held caller cannot, and the toy server's
-figures suggest 75 to 80 µs.
+figures suggested 75 to 80 µs. That was wrong: [it takes 143](../measurements/cost-of-the-holds.md).
 
 A `semop` with its operations on the stack now takes its thread two system calls, `gettid` and the ioctl. The agent makes two reads of `/dev/fuse`, of which the second finds nothing,
 one look at the door, one BPF run and one write. A claim adds a read. Those are counted from the code.

@@ -1,5 +1,7 @@
 # Fast calls: polling and previews
 
+Callers no longer poll, since [the kernel holds them](held-calls.md). Agents still do.
+
 All figures are from 32-core KVM guests (AMD EPYC) that ran nothing else, with 8 nodes, one run of 1 s each. Three
 such guests were used, and they differed by up to 2x, so compare only within a table. Differences under 15% are noise.
 
