@@ -69,9 +69,31 @@ padding after `__libc_fatal` was counted; a function is known never to return if
 
 **Cost.** An attachment takes twice the address space. A wait takes one more local fault after its page has moved.
 
-## What is left
-These waits still take the right to write when they restart. `test_nor_does_one_with_no_address_space_to_spare` is expected to fail.
+## A view of one page
+A view that would take over 1/256 of `ulimit -v` is left out, lest the program run out of memory. So is one of over 64 GB. Batch schedulers often set that limit, so their jobs could still lose pages.
 
-- A view that would take over 1/256 of `ulimit -v` is left out, lest the program run out of memory. So is one of over 64 GB.
+There, the first wait on a page now duplicates that page with `mremap`, into the shim's own area, and makes the copy read-only. That needs no descriptor, so it works in a chroot. The copy inherits the pager's guard, and the pager knows it for a view by its address.
+It lasts while the segment is attached. A traced thread visits the shim for it, and the tracer begins the wait as the visit ends, so a signal that came meanwhile still ends the wait. With no memory for the copy or the visit, the wait is made on the word.
+
+None of the other ideas was built:
+
+| Idea | Why not |
+|---|---|
+| Have the agent raise the limit by the size of the views | A hard limit takes `CAP_SYS_RESOURCE`, which root lacks in many containers and on the test machine. The raised limit would also outlive `exec`. |
+| Map the page for each wait | Each `mremap` and `munmap` waits for the pager, and meanwhile the kernel lets it protect none of the process's pages. |
+| Use only views of one page | A sandbox may kill for `mremap`, so it needs a view from before its filter. |
+| View only the start of the segment | Locks are often there, but not always. |
+
+**Tests.** `test_nor_does_one_with_no_address_space_to_spare`, `test_nor_does_one_in_a_huge_segment`, `test_each_awaited_page_has_one_uncounted_view_until_shmdt` and the crash test in `clients.idle_waits`.
+
+The third test at first made a stale wait and a timed wait on one word, and a static program's timed wait sometimes returned 0. That showed with a whole view too. The futex watch can take a thread that is held in the stale wait for a sleeper whose word has changed, and then wakes everyone on the word.
+`futex(2)` allows such a wake, so it stays, and the test uses two words.
+
+**Cost.** These views take at most 4 MB, or 1/256 of the limit, and a traced thread takes 64 KB for its first visit. In a dynamic program, a signal that comes while the page is being mapped has its handler run before the wait, as if it had come just before the call.
+
+## What is left
+These waits still take the right to write when they restart. `test_nor_does_one_with_no_address_space_to_spare` is expected to fail under a filter.
+
+- No view of one page is made for a thread with its own seccomp filter, in a process with no address space left, or beyond the 1,024th or 1/256 of the limit.
 - From 2.41 on, glibc makes all cancellable calls from one instruction, whose address its cancellation handler checks. It is left alone, so a dynamic program's `sem_wait` and `pthread_cond_wait` are not covered there. This was not run.
 - A function that has a debugger's breakpoint at the first `shmat` is left alone. So is a site with no room for a jump, in a process that has threads by then.

@@ -4,6 +4,12 @@ Found by a model tester, in [the lasting view](futex-wait-loses-page.md#a-lastin
 
 **Cause.** The kernel compares the whole virtual size with the limit, and the view is part of that.
 
-**Open.** Leaving the view out under a low limit would bring lost pages back for most users, since 8 MB is the usual limit. Unmapping views around the call would give EFAULT to a sleeper whose wait restarts just then. Neither was built.
+**Open.** [Views of one page](futex-wait-loses-page.md#a-view-of-one-page) were meant to end this too. They can replace a whole view, except in a thread with its own seccomp filter, where the test shows that the page is at risk again. None of these was built:
+
+| Idea | Why not |
+|---|---|
+| Leave the whole view out of a process that fits `ulimit -l` | That trades a plain error for lost pages in sandboxed programs that never call `mlockall`. |
+| Have the agent raise the limit | That takes `CAP_SYS_RESOURCE`, and lets the user lock more than was allowed. |
+| Unmap whole views when `mlockall` gives ENOMEM, and call it again | This should work, since a restarted wait that gets EFAULT looks for a view again. But it takes a new wrapper for a call outside System V, and such wrappers have caused more bugs than they ended. |
 
 **Test.** `test_mlockall_counts_an_attachment_once` in `clients.idle_waits`.

@@ -1,5 +1,5 @@
-// idler make, or idler wait|read|free SEGMENT [chroot|filter]. The segment has a page for each kind of wait,
-// with a datum beside its lock. `wait` has a thread sleep on each, and prints how many were woken.
+// idler make[-huge], or idler wait|read|free SEGMENT [chroot|filter]. The segment has a page for each kind of
+// wait, with a datum beside its lock. `wait` has a thread sleep on each, and prints how many were woken.
 
 #include <linux/filter.h>
 #include <linux/seccomp.h>
@@ -29,8 +29,8 @@ static struct {
 static const char* jail = "";
 static _Atomic int woken, ended;
 
-static int make(void) {
-  const int id = shmget(IPC_PRIVATE, 16 << 20, 0600);
+static int make(size_t size) {
+  const int id = shmget(IPC_PRIVATE, size, 0600);
   pages = shmat(id, NULL, 0);
   pthread_mutexattr_t mutex;
   pthread_condattr_t condition;
@@ -117,7 +117,7 @@ static int wait_for_all(void) {
 }
 
 int main(int argc, char** argv) {
-  if (argc < 3) return make();
+  if (argc < 3) return make(strcmp(argv[1], "make-huge") == 0 ? 65UL << 30 : 16UL << 20);
   pages = shmat((int)strtol(argv[2], NULL, 10), NULL, 0);
   if (argc > 3) jail = argv[3];
   if (strcmp(argv[1], "wait") == 0) return wait_for_all();

@@ -16,14 +16,15 @@ from test_escapes import DYNAMIC
 IDLER = DYNAMIC.with_name("idler")
 KINDS, UNTIMED = 7, 5
 DATA = ["7"] * KINDS
+LIMITED = ["prlimit", f"--as={1 << 30}"]
 
 
 class Idler:
     """Has a thread asleep in each kind of wait."""
 
-    def __init__(self, cluster, node, program, *jail, tool=IDLER, under=(), **options):
+    def __init__(self, cluster, node, program, *jail, tool=IDLER, under=(), make="make", **options):
         self.cluster, self.tool = cluster, tool
-        self.segment = cluster.run(0, [tool, "make"]).stdout.strip()
+        self.segment = cluster.run(0, [tool, make]).stdout.strip()
         self.runner = cluster.start(node, [*under, program, "wait", self.segment, *jail], stdout=subprocess.PIPE, **options)
         self.pid = program_of(self.runner)
         eventually(lambda: len(self.sleeps()) == KINDS)
@@ -81,27 +82,33 @@ def test_nor_does_one_in_an_older_glibc(cluster, tmp_path, version):
     check_idle_waits(cluster, program, tool=program)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: futex-wait-loses-page")
-def test_nor_does_one_with_no_address_space_to_spare(cluster):
-    check_idle_waits(cluster, IDLER, under=["prlimit", f"--as={1 << 30}"])
+@pytest.mark.parametrize("jail", ["none", "chroot", pytest.param("filter", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: futex-wait-loses-page"))])
+@pytest.mark.parametrize("linking", ["", "-static"])
+def test_nor_does_one_with_no_address_space_to_spare(cluster, tmp_path, linking, jail):
+    check_idle_waits(cluster, f"{IDLER}{linking}", jail, under=LIMITED, cwd=tmp_path)
+
+
+@pytest.mark.parametrize("linking", ["", "-static"])
+def test_nor_does_one_in_a_huge_segment(cluster, linking):
+    check_idle_waits(cluster, f"{IDLER}{linking}", make="make-huge")
 
 
 def test_a_crash_after_a_freeze_loses_no_page_that_was_only_slept_on(tmp_path):
     (tmp_path / "config.toml").write_text("[pages]\nlost_wait_ms = 1000\n")
     with LocalCluster(4, ["--config", tmp_path / "config.toml"]) as cluster:
-        idlers = [Idler(cluster, 3, f"{IDLER}{linking}") for linking in ("", "-static")]
+        idlers = [Idler(cluster, 3, f"{IDLER}{linking}", under=under) for linking in ("", "-static") for under in ((), LIMITED)]
 
         def freeze_and_thaw():
             (cgroup / "cgroup.freeze").write_text("1")
             eventually(lambda: "frozen 1" in (cgroup / "cgroup.events").read_text())
             (cgroup / "cgroup.freeze").write_text("0")
 
-        assert [idler.ask("read") for idler in idlers] == [DATA] * 2
+        assert [idler.ask("read") for idler in idlers] == [DATA] * 4
         for idler in idlers:
             cgroup = cgroup_of(idler.pid)
             idler.restart(freeze_and_thaw)
         cluster.drill("crash", 3)
-        assert [idler.ask("read") for idler in idlers] == [DATA] * 2
+        assert [idler.ask("read") for idler in idlers] == [DATA] * 4
 
 
 CANCELLER = """#include <pthread.h>
@@ -145,6 +152,75 @@ print(open("/proc/self/maps").read().count("/SYSV"))
 {removal}
 print(open("/proc/self/maps").read().count("/SYSV"))"""
     assert cluster.run(0, [sys.executable, "-c", script]).stdout.split() == ["2", "0"]
+
+
+SWEEPER = """#include <assert.h>
+#include <errno.h>
+#include <linux/futex.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/shm.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+int (*pages)[1024];
+pthread_barrier_t start;
+void on_alarm(int signal) {}
+int mappings(void) {
+  FILE* maps = fopen("/proc/self/maps", "r");
+  int count = 0;
+  for (char line[512]; fgets(line, sizeof line, maps);) count += strstr(line, "/SYSV") != 0;
+  fclose(maps);
+  return count;
+}
+void* sweep(void* together) {
+  if (together) pthread_barrier_wait(&start);
+  for (int page = 0; page < 20; ++page) {
+    int* word = &pages[page][page];
+    assert(syscall(SYS_futex, word + 1, FUTEX_WAIT, 0, 0) == -1 && errno == EAGAIN);  // may wake that word's sleepers
+    assert(syscall(SYS_futex, word, FUTEX_WAIT, *word, &(struct timespec){0, 1000}) == -1 && errno == ETIMEDOUT);
+  }
+  return 0;
+}
+int main(void) {
+  sigaction(SIGALRM, &(struct sigaction){.sa_handler = on_alarm}, 0);
+  pthread_barrier_init(&start, 0, 5);
+  for (int round = 1; round <= 3; ++round) {
+    const int id = shmget(IPC_PRIVATE, 600 << 20, 0600);
+    pages = shmat(id, 0, 0);
+    shmctl(id, IPC_RMID, 0);
+    for (int page = 0; page < 20; ++page) pages[page][page] = pages[page][page + 1] = round * 100 + page;
+    pthread_t threads[4];
+    for (int i = 0; i < 4; ++i) pthread_create(&threads[i], 0, sweep, &start);
+    void* ballast[30] = {0};  // in the first round, the threads find no address space left
+    for (int bit = 29; bit >= 12 && round == 1; --bit) ballast[bit] = mmap(0, 1 << bit, 0, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    pthread_barrier_wait(&start);
+    for (int i = 0; i < 4; ++i) pthread_join(threads[i], 0);
+    for (int bit = 29; bit >= 12 && round == 1; --bit) munmap(ballast[bit], 1 << bit);
+    sweep(0);
+    if (fork() == 0) _exit(sweep(0) || mappings() != 21 || shmdt(pages) || mappings());
+    int status;
+    assert(wait(&status) > 0 && status == 0);
+    ualarm(50000, 50000);
+    assert(syscall(SYS_futex, pages[99], FUTEX_WAIT, 0, 0) == -1 && errno == EINTR);
+    ualarm(0, 0);
+    syscall(SYS_futex, pages[99], FUTEX_WAIT, 1, 0);  // the signal may have come before the view
+    struct shmid_ds state;
+    shmctl(id, IPC_STAT, &state);
+    printf("%ld %d ", state.shm_nattch, mappings());
+    shmdt(pages);
+    printf("%d ", mappings());
+  }
+}"""
+
+
+@pytest.mark.parametrize("linking", ["-pie", "-static"])
+def test_each_awaited_page_has_one_uncounted_view_until_shmdt(cluster, tmp_path, linking):
+    run_checked(["gcc", linking, "-x", "c", "-", "-o", tmp_path / "user"], input=SWEEPER)
+    assert cluster.run(0, [*LIMITED, tmp_path / "user"]).stdout == "1 22 0 " * 3
 
 
 LOCKER = """#include <stdio.h>

@@ -13,7 +13,8 @@
 //
 // A writable attachment gets a *view*: a second, read-only mapping, which is guarded but not counted. The
 // kernel finds a futex by faulting to write its page, which this node's crash would then lose. It settles for
-// reading where it cannot write, so every futex wait is made on the view.
+// reading where it cannot write, so every futex wait is made on the view. If there is no room for it, each
+// page gets a view of its own at its first wait; see shim/memory/views.h.
 
 #include <fcntl.h>
 #include <linux/ioctl.h>

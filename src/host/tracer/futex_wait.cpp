@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "abi/own_area.h"
 #include "os/ptrace.h"
 #include "shim/locks/futexes.h"
-#include "shim/runtime/own_area.h"
 #include "tracer/process.h"
 
 namespace keyspan::tracer {
@@ -16,10 +16,11 @@ std::optional<FutexWait> FutexWait::of(pid_t thread, const programs::SystemCall&
   if (attachment == all.end() || !attachment->is_segment()) return std::nullopt;
   const uint64_t offset = word - attachment->start + attachment->offset;
   const auto view = std::ranges::find_if(all, [&](const Mapping& part) {
-    return part.file == attachment->file && part.start - shim::kOwnArea < shim::kOwnAreaSize &&
-           part.readable && !part.writable && part.offset == 0 && part.holds(part.start + offset);
+    return part.file == attachment->file && is_in_own_area(part.start) && part.readable && !part.writable &&
+           part.holds(part.start + offset - part.offset);
   });
-  return FutexWait(call, attachment->writable && view != all.end() ? view->start + offset : word);
+  if (!attachment->writable || view == all.end()) return FutexWait(call, word, attachment->writable);
+  return FutexWait(call, view->start + offset - view->offset, false);
 }
 
 programs::SystemCall FutexWait::next_call() const {

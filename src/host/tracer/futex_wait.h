@@ -17,6 +17,9 @@ class FutexWait {
 
   const programs::SystemCall& programs_call() const { return call_; }
 
+  // Whether the kernel would take the right to write the word.
+  bool lacks_view() const { return lacks_view_; }
+
   // What the kernel is to do in its place.
   programs::SystemCall next_call() const;
 
@@ -24,10 +27,12 @@ class FutexWait {
   std::optional<long> finish(pid_t thread, long result);
 
  private:
-  FutexWait(const programs::SystemCall& call, uint64_t word) : call_(call), word_(word) {}
+  FutexWait(const programs::SystemCall& call, uint64_t word, bool lacks_view)
+      : call_(call), word_(word), lacks_view_(lacks_view) {}
 
   programs::SystemCall call_;
   uint64_t word_;  // in the view, if there is one
+  bool lacks_view_;
   int tries_ = 0;
   bool timed_out_ = false;
 };

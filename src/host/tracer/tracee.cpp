@@ -208,8 +208,15 @@ void Tracee::on_entry() {
   call_ = call_in(at_entry);
   awaits_entry_ = false;
   note_start(call_, at_entry.rip);
-  const Concern concern = examine(at_entry);
+  Concern concern = examine(at_entry);
   begin_futex_wait(at_entry, concern.futex_wait);
+  // The shim maps a view that a wait lacks, and the wait begins anew as that visit ends.
+  if (concern.futex_wait && sleep_ && !sleep_->goes_on && sleep_->wait.lacks_view() &&
+      !std::exchange(does_without_view_, false) && !warden::has_own_filter(thread_)) {
+    sleep_.reset();
+    set(at_entry);
+    concern.before = true;
+  }
   if (concern.before || concern.after) {
     if (stack_ == 0) stack_ = space_->take_stack();
     if (std::optional<SystemCall> step = space_->next_step(stack_ == 0)) {
@@ -231,8 +238,11 @@ void Tracee::on_exit(long result) {
   if (before_step_) {
     user_regs_struct again = about_to_repeat(*before_step_);
     if (!space_->finish_step(thread_, call_in(registers()), result) && is_still_stopped(thread_)) {
-      tell(thread_, "there is no memory for Keyspan's code in this program; see `ulimit -v`");
-      again = with_result(*before_step_, -ENOMEM);
+      does_without_view_ = examine(*before_step_).futex_wait;  // libc would abort on ENOMEM
+      if (!does_without_view_) {
+        tell(thread_, "there is no memory for Keyspan's code in this program; see `ulimit -v`");
+        again = with_result(*before_step_, -ENOMEM);
+      }
     }
     set(again);
     before_step_.reset();
@@ -340,6 +350,7 @@ void Tracee::on_seccomp() {
   }
   took_signal_ = yields || (has_result && static_cast<long>(leaving.rsi) == -EINTR);
   saved_.reset();
+  if (!has_result && shim::is_plain_wait(call_)) begin_futex_wait(back, examine(back).futex_wait);
 }
 
 // Timers of processor time fire at this very stop, so the shim could not have looked for them.

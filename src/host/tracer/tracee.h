@@ -134,6 +134,7 @@ class Tracee {
   std::optional<Wait> wait_;
   std::optional<Wait> ended_wait_;
   std::optional<Sleep> sleep_;                // until its next call, if a signal has interrupted it
+  bool does_without_view_ = false;            // in its next wait, since there is no memory for a visit
   std::optional<warden::Transfer> transfer_;  // while it makes calls for the rest of one
   bool has_false_sigpipe_ = false;            // from such a call
   std::map<int, siginfo_t> passed_back_;      // as they were first sent

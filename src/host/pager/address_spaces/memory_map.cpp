@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "abi/own_area.h"
+
 namespace keyspan::pager {
 namespace {
 
@@ -95,6 +97,10 @@ std::vector<Move> MemoryMap::follow(std::span<const Shift> shifts) {
       const uint64_t from = mapping.start;
       mapping.start += *to - start;
       mapping.end += *to - start;
+      if (end - start == pages::kPageSize && is_in_own_area(*to)) {  // see shim::view_of_word
+        mapping.is_view = true;
+        mapping.view = mapping.start;  // it serves all the attachments of its segment
+      }
       moves.push_back({from, mapping});
       moved.add(mapping);
       record(mapping, 1);
@@ -192,7 +198,7 @@ const Mapping* MemoryMap::unused_view() const {
   absl::flat_hash_set<uint64_t> used;
   for (const auto& [start, mapping] : mappings_) used.insert(mapping.view);
   for (const auto& [start, mapping] : mappings_) {
-    if (mapping.is_view && !used.contains(start)) return &mapping;
+    if (mapping.is_view && (!used.contains(start) || !maps(mapping.segment))) return &mapping;
   }
   return nullptr;
 }

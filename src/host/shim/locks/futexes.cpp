@@ -6,6 +6,7 @@
 #include "shim/locks/turns.h"
 #include "shim/memory/segment_door.h"
 #include "shim/memory/segment_link.h"
+#include "shim/memory/views.h"
 #include "shim/runtime/agent.h"
 #include "shim/runtime/own_memory.h"
 #include "shim/runtime/process_lock.h"
@@ -54,10 +55,9 @@ std::optional<long> refuse_if(bool refused) {
 // Makes the call on the word's view, or on the word itself if it has none.
 long call_on_view(uintptr_t word, long operation, long value, long timeout, long bits) {
   for (int tries = 0; tries < kTriesOnView; ++tries) {
-    const std::optional<Piece> piece = first_piece(word, sizeof(uint32_t));
-    if (!piece || piece->view == 0) break;
-    const long result =
-        raw(SYS_futex, piece->view + (word - piece->start), operation, value, timeout, 0, bits);
+    const uintptr_t view = view_of_word(word);
+    if (view == 0) break;
+    const long result = raw(SYS_futex, view, operation, value, timeout, 0, bits);
     if (result != -EFAULT) return result;
   }
   return raw(SYS_futex, word, operation, value, timeout, 0, bits);

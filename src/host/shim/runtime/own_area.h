@@ -8,12 +8,10 @@
 #include <atomic>
 #include <cstdint>
 
+#include "abi/own_area.h"
 #include "shim/runtime/kernel.h"
 
 namespace keyspan::shim {
-
-inline constexpr uintptr_t kOwnArea = 0x5500'0000'0000;
-inline constexpr uint64_t kOwnAreaSize = uint64_t{1} << 38;
 
 // A hint for mmap, just below the executable, which the sanitizers leave to the program. It is as random as
 // the caller's own address, and half the area away from it, since the resident shim lies in this area itself.

@@ -18,6 +18,7 @@
 #include "shim/memory/segment.h"
 #include "shim/memory/segment_door.h"
 #include "shim/memory/vectored_io.h"
+#include "shim/memory/views.h"
 #include "shim/proc/absence.h"
 #include "shim/proc/handles.h"
 #include "shim/proc/states.h"
@@ -113,6 +114,7 @@ std::optional<long> before(Visit& visit) {
       return allows_segments() ? attach_segment(a, reinterpret_cast<void*>(b), c) : -ENOTSUP;
     default:
       if (const std::optional<long> result = segment_futex(call)) return result;
+      if (is_plain_wait(call)) view_of_word(a);  // the tracer makes the wait on it
       if (long result = 0; segment_syscall(call.number, call.arguments, result)) return result;
       return std::nullopt;
   }
