@@ -29,6 +29,10 @@ The price falls on nodes beyond the 390th, which get fewer than before. The coun
 
 The log stores 0 for this setting, and its format is the same. A log that holds 4,000 keeps it, and admits agents with no setting. The tests are `Pids.*` in `unit.council`, and `test_no_pid_comes_back_before_linuxs_smallest_round`.
 
+**What went wrong.** At first an upgraded cluster did not keep its 4,000. Every upgrade restarts the whole cluster, and that took all settings from the leader's file, while the test only read the log.
+Five nodes upgraded from 0.5.0's folders got 37,000, so of 900 nodes, 510 would have dropped to 1,000. A restart now keeps a stored 4,000 unless another number is set, and tests/upgrade/test_start.py checks the running cluster.
+Keeping it only for a large cluster would not work, since stops one by one shrink the stored map.
+
 **What stays** is `pids-come-back-soon` from the 17th node on, and it is silent up to the 390th. Linux has 4,194,304 pids, so above 128 nodes no division gives each 32,768. These were weighed and not built:
 
 | Option | Obstacle |

@@ -29,3 +29,4 @@ def test_a_cluster_starts_from_the_files_of(tmp_path, release, stored_map_versio
         cluster.run(3, ["ipcrm", "-q", queue])
         # A log that counted as wiped, or was read only in part, would give a lower version.
         assert cluster.status()["map_version"] > stored_map_version
+        assert {node["pid_count"] for node in cluster.status()["nodes"] if node["state"] == "up"} == {4000}

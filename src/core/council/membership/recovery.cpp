@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "council/membership/pid_ranges.h"
 
 namespace keyspan::council {
 namespace {
@@ -210,7 +211,12 @@ std::optional<State> Recovery::reboot(const ClusterMap& map, bool waited) {
     KS_PROBE("council: whole cluster rebooted");
     spdlog::info("council: the whole cluster has restarted, and starts with no objects");
   }
-  return empty_cluster(context_, std::max(map.version, ledger_.map().version) + 1);
+  State state = empty_cluster(context_, std::max(map.version, ledger_.map().version) + 1);
+  // A large cluster that has equal pid ranges by an earlier default must not lose them to an upgrade.
+  uint32_t& pids = state.map.settings.pids_per_node;
+  if (map.version != 0 && suits({.pids_per_node = pids}, {.pids_per_node = map.settings.pids_per_node}))
+    pids = map.settings.pids_per_node;
+  return state;
 }
 
 }  // namespace keyspan::council
