@@ -20,12 +20,14 @@ A listing [stays local](differences-that-stay.md#listings-miss-other-nodes), sin
 | if the space directory shows another node | The default space has no entry there. |
 | if a known tool has missed a program that it asked for | Chosen. |
 
-The tools are `pgrep`, `pkill`, `pidwait`, `pidof`, `killall`, and `ps` with `-C` or a wide selection. The agent asks every node for a program that uses System V in the asker's space, under its user, with the word's first eight letters in its name.
-The letters travel in the call because reading the asker's arguments could block the agent.
+The tools are `pgrep`, `pkill`, `pidwait`, `pidof`, `killall`, and `ps` with `-C` or a wide selection. The agent asks every node for a program that uses System V in the asker's space, under its user, with the word as its name or, for `pgrep` and its kin, in its name.
+The word's length and hash travel in the call because reading the asker's arguments could block the agent.
 
 **Cost.** One broadcast for each word, which waits up to 1 s for a silent node. A budget keeps each node's answers to 50 a second, and searches beyond it are not checked.
 
 **What went wrong.** Debian's `pidof` changes to `/proc` and lists `.`, which the shim had not taken for a listing.
+At first the call carried the word's first eight letters, which matched anywhere in a name. So beside an `imaging-worker`, both `pgrep imaging-master` and `pidof imaging` got the message, though they had missed nothing.
+A selection of users is still ignored (`search-warns-needlessly`), since the shim would have to look their names up.
 
 **Tests.** tests/clients/test_searches.py and test_absence.py.
 

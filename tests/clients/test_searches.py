@@ -24,7 +24,7 @@ def messages(cluster, node, script, env=JOB):
     return cluster.run(node, ["sh", "-c", script], env=env, check=False, cwd="/").stderr.splitlines()
 
 
-@pytest.mark.parametrize("script", ["pgrep migrate", "pgrep -u 0 '^migrate-shots$'", "pidof -s migrate-shots", "ps -ef", "ps aux", "ps -o pid= -C migrate-shots"])
+@pytest.mark.parametrize("script", ["pgrep migrate", "pgrep grate-shot", "pgrep -x migrate-shots", "pgrep 'migrate-.*s'", "ps -C migrate-shots,stacker", "pgrep -f 'migrate-shots -e'", "pgrep -u 0 '^migrate-shots$'", "pidof -s migrate-shots", "ps -ef", "ps aux", "ps -o pid= -C migrate-shots"])
 def test_a_search_that_misses_a_program_says_so(cluster, worker, script):
     [line] = eventually(lambda: messages(cluster, 0, script))  # a node that answers late is left out
     assert "other nodes" in line
@@ -32,10 +32,17 @@ def test_a_search_that_misses_a_program_says_so(cluster, worker, script):
 
 @pytest.mark.parametrize("script", [
     "pgrep stacker", "pgrep -P $$ migrate", "ps", "ps -p {}", "ps -opid,etime --ppid $$", "ls /proc",
+    "pgrep migrate-stack", "pgrep -x migrate", "pgrep '^migrate$'", "pidof migrate", "ps -C shots",
     "setpriv --reuid=65534 --regid=65534 --clear-groups ps -ef",
 ])
 def test_one_that_is_about_other_processes_is_silent(cluster, worker, script):
     assert messages(cluster, 0, script.format(worker)) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: search-warns-needlessly")
+def test_so_is_one_for_another_users_processes(cluster, worker):
+    for _ in range(10):  # a node that answers late is left out
+        assert messages(cluster, 0, "ps -u 65534") == []
 
 
 def test_so_is_one_on_the_programs_node_or_in_another_space(cluster, worker):

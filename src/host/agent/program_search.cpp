@@ -1,8 +1,8 @@
 #include "agent/program_search.h"
 
 #include <bit>
-#include <cstring>
 
+#include "abi/name_pattern.h"
 #include "agent/agent.h"
 
 namespace keyspan::agent {
@@ -42,13 +42,12 @@ void ProgramSearch::ask(const programs::Signal& request, const std::function<voi
 Json ProgramSearch::answer(const Json& question) const {
   const uint32_t user = question.at("user");
   const sysv::KeySpaceId space = question.at("space");
-  const auto letters = std::bit_cast<std::array<char, sizeof(uint64_t)>>(question.at("name").get<uint64_t>());
-  const std::string_view name(letters.data(), strnlen(letters.data(), letters.size()));
+  const auto name = std::bit_cast<programs::NamePattern>(question.at("name").get<uint64_t>());
   Json answer = Json::object();
   if (question.at("asker") == agent_.node().id()) return answer;
   agent_.server()->visit_threads([&](const programs::Wait& thread) {
     if (answer.empty() && thread.space == space && (user == 0 || thread.uid == user) &&
-        profile::command_of(thread.host_pid).find(name) != std::string::npos)
+        name.matches(profile::command_of(thread.host_pid)))
       answer["found"] = true;
   });
   return answer;

@@ -16,6 +16,9 @@ using Words = std::span<char* const>;
 
 constexpr const char* kFindByName[] = {"pgrep", "pkill", "pidwait", "pidof", "killall"};
 
+// A shorter start would match other programs too often.
+constexpr size_t kTellingStart = 8;
+
 std::string_view file_name(const char* path) {
   std::string_view name;
   while (*path != '\0') name = take_name(path);
@@ -28,6 +31,8 @@ bool selects_relatives(std::string_view word) {
   return std::ranges::any_of(kOptions, [&](const char* option) { return word.starts_with(option); });
 }
 
+bool asks_for_whole_name(std::string_view word) { return word == "-x" || word == "--exact"; }
+
 // Whether ps's first argument is one such as -ef, -u or aux.
 bool selects_widely(std::string_view options) {
   if (options.starts_with("--")) return false;
@@ -39,25 +44,35 @@ bool selects_widely(std::string_view options) {
   return false;
 }
 
-bool names_program_elsewhere(const char* word) {
+bool names_program_elsewhere(const char* word, bool is_whole) {
   if (*word == '-') return false;
   std::string_view name = file_name(word);
+  is_whole |= name.starts_with('^') && name.ends_with('$');
   if (name.starts_with('^')) name.remove_prefix(1);
   if (name.ends_with('$')) name.remove_suffix(1);
-  return !name.empty() && runs_elsewhere(name);
+  // Of an expression, a list or a command line, only the plain start is looked for.
+  if (const size_t plain = name.find_first_of(" ,.*+?|([{\\");
+      plain != std::string_view::npos && plain >= kTellingStart) {
+    name.remove_suffix(name.size() - plain);
+    is_whole = false;
+  }
+  return !name.empty() && runs_elsewhere({name, is_whole});
 }
 
 bool has_missed(std::string_view tool, Words words) {
   if (tool == "ps") {
     for (size_t i = 1; i < words.size(); ++i) {
       if (words[i - 1][0] == '-' && std::string_view(words[i - 1]).ends_with('C'))
-        return names_program_elsewhere(words[i]);
+        return names_program_elsewhere(words[i], true);
     }
-    return !words.empty() && selects_widely(words[0]) && runs_elsewhere("");
+    return !words.empty() && selects_widely(words[0]) && runs_elsewhere({"", false});
   }
   if (std::ranges::count(kFindByName, tool) == 0) return false;
-  if (tool != "pidof" && tool != "killall" && std::ranges::any_of(words, selects_relatives)) return false;
-  return std::ranges::any_of(words, names_program_elsewhere);
+  const bool takes_pattern = tool != "pidof" && tool != "killall";
+  if (takes_pattern && std::ranges::any_of(words, selects_relatives)) return false;
+  const bool is_whole = !takes_pattern || std::ranges::any_of(words, asks_for_whole_name);
+  return std::ranges::any_of(words,
+                             [&](const char* word) { return names_program_elsewhere(word, is_whole); });
 }
 
 }  // namespace

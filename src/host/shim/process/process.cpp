@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 #include <sys/wait.h>
 
+#include <bit>
 #include <cstring>
 
 #include "abi/relay_mark.h"
@@ -154,10 +155,8 @@ long mirror_process(pid_t pid) {
   return is_elsewhere(pid) ? tell_agent({.op = Op::Mirror, .id = pid}) : -ESRCH;
 }
 
-bool runs_elsewhere(std::string_view name) {
-  int64_t letters = 0;
-  std::memcpy(&letters, name.data(), std::min(name.size(), sizeof(letters)));
-  return tell_agent({.op = Op::Mirror, .value = letters}) == 0;
+bool runs_elsewhere(programs::NamePattern name) {
+  return tell_agent({.op = Op::Mirror, .value = std::bit_cast<int64_t>(name)}) == 0;
 }
 
 pid_t pid_named(std::string_view name) {

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "abi/marshal.h"
+#include "abi/name_pattern.h"
 
 namespace keyspan::shim {
 
@@ -45,8 +46,8 @@ bool has_node(pid_t pid);
 // Has the agent copy /proc/PID from another node. -ESRCH if the process is not alive on one.
 long mirror_process(pid_t pid);
 
-// Whether another node runs a program of this key space whose name contains the first 8 letters of `name`.
-bool runs_elsewhere(std::string_view name);
+// Whether another node runs a program of this key space with such a name.
+bool runs_elsewhere(programs::NamePattern name);
 
 // The pid for a name in /proc, or 0.
 pid_t pid_named(std::string_view name);
