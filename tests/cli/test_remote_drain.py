@@ -38,6 +38,18 @@ def test_a_drain_from_another_node_waits_without_limit_only_for_programs():
             assert cluster.keyspan("drain", "--node", 3, "node0", timeout=2 * PATIENCE).stdout == "node0 has drained\n"
             cluster.run(3, ["ipcmk", "-Q"], timeout=PATIENCE)
 
+    def silent_council():
+        with LocalCluster(5) as cluster:
+            job = cluster.start(3, ["sh", "-c", "echo; exec cat"], **PIPES)
+            read_line(job.stdout)
+            drain = start_drain(cluster, "--node", 4, "node3")
+            eventually(lambda: members(cluster)[3]["state"] == "draining")
+            eventually(lambda: not any(each["copies"] for each in cluster.ask_agent(4, "status")["nodes"] if each["name"] == "node3"))
+            for voter in range(3):
+                cluster.drill("pause", voter)
+            job.kill()
+            assert "council cannot do without it" in errors_of(drain)
+
     def program():
         with LocalCluster(4) as cluster:
             job = cluster.start(3, ["sh", "-c", "echo; exec cat"], **PIPES)
@@ -49,5 +61,5 @@ def test_a_drain_from_another_node_waits_without_limit_only_for_programs():
             assert drain.communicate(timeout=PATIENCE)[0] == "node3 has drained\n"
 
     with ThreadPoolExecutor() as pool:
-        for part in [pool.submit(each) for each in (program, last_listed_machine, last_save)]:
+        for part in [pool.submit(each) for each in (program, last_listed_machine, silent_council, last_save)]:
             part.result()
