@@ -23,6 +23,9 @@ The rule replaced the last listed machine's wait, and the special case for a rep
 ## Shutdown
 The order goes from agent to agent, and not through the council, because it must also end a stop that waits for a council. It is not stored, so the next start is an ordinary reboot. Each agent stays 2 s, so that its confirmation arrives.
 The one that was asked ends last, and the command waits for it. Members that never confirm are named.
+A node that has not joined knows no members. At first the command succeeded there while every other agent ran on, and now it fails and says so.
+
+Since nothing is stored, nodes that the order missed count as survivors. With two of five cut off and left running, the next start resumed from them with 2,765 of 3,072 shards lost. A second shutdown mends that.
 
 ## Checking a drain, and calling it off
 Comparing totals is not enough. In the test, three nodes have about 59 MB free each, and the leaver has one queue of 76 MB. So leavers report each copy's size, and the asking agent packs them, largest first. It is a forecast: objects can grow, and a node

@@ -71,6 +71,14 @@ def test_a_new_cluster_says_that_it_waits_for_init_and_needs_it_only_once(agents
     agents.await_service(*everyone)
 
 
+def test_a_shutdown_on_a_node_that_has_not_joined_says_that_it_told_no_other(agents):
+    agents.start(150, "127.1.0.150,127.1.0.151,127.1.0.152")
+    eventually(lambda: agents.status(150))
+    done = agents.keyspan(150, "shutdown", check=False)
+    assert done.returncode == 1 and "told no other" in done.stderr
+    assert agents.running[150].wait(PATIENCE) == 0
+
+
 def test_a_trial_on_one_machine_needs_no_init(agents):
     agents.start(150, "127.1.0.150", first_start=False)
     agents.await_service(150)

@@ -52,7 +52,8 @@ void Shutdown::on_answers(const Broadcast::Json& answers) {
   std::ranges::sort(silent);
   ends_at_ = clock_.now() + kLinger;  // so it ends last, and the command can wait for it alone
   for (const Broadcast::Reply& reply : std::exchange(operators_, {}))
-    reply({{"stopped", confirmed_.size()}, {"silent", silent}});
+    reply(
+        {{"stopped", confirmed_.size()}, {"silent", silent}, {"knows_nodes", !node_.map().members.empty()}});
 }
 
 }  // namespace keyspan::agent

@@ -20,6 +20,10 @@ void shut_down(const Target& target) {
   while (try_status(agent, kPatience)) std::this_thread::sleep_for(100ms);
   const int stopped = outcome.at("stopped");
   fmt::print("{} {} shut down\n", stopped, stopped == 1 ? "node has" : "nodes have");
+  if (!outcome.at("knows_nodes")) {
+    throw std::runtime_error(
+        "this node had not joined, so it told no other; run `keyspan shutdown` wherever an agent still runs");
+  }
   std::vector<std::string> silent;
   for (const Json& name : outcome.at("silent")) silent.push_back(printable(name));
   if (!silent.empty()) {
