@@ -119,27 +119,33 @@ def test_a_node_fails_during_an_inquiry(scenario, role, fault):
         doomed, survivor, leaver = (Puppet(run, asked, cleanup) for _ in range(3))
         witness = Puppet(run, asker, cleanup)
         assert leaver(f"semop({objects.set}, (2, 5, 0), (2, 1, UNDO))") == 0
-        observers = {Puppet(run, asker, cleanup): question for question in objects.questions()}
+        observers, late_observers = ({Puppet(run, asker, cleanup): each for each in objects.questions()} for _ in range(2))
         for holder in (doomed, survivor):
             objects.hold(holder)
         wait_for("two holders", lambda: all(observer(question) == 2 for observer, question in observers.items()))
 
         with run.fault("endanger", asked):
-            doomed.kill()  # first, since its end waits for its node; the survivor's is asked
             run.cluster.drill("pause", asked)
-            os.kill(leaver.pid, signal.SIGKILL)  # this end is held across the fault
+            for puppet in (doomed, leaver):
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(puppet.pid, signal.SIGKILL)  # its end is held across the fault
             for observer, question in observers.items():
                 observer.begin(question)
             run.work(0.1)
+            assert not select.select([doomed.link], [], [], 0)[0], "its end was seen before its undo could leave"
         with run.fault("crash" if fault == "crash" else "endanger", victim):
             run.cluster.drill(fault, victim)
         run.up.remove(victim)
         if (role, fault) != ("asked", "crash"):
             run.cluster.drill("resume", asked)
         if role != "asked":
+            doomed.await_end()
+            for observer, question in late_observers.items():
+                observer.begin(question)
             leaver.await_end()
             assert witness(f"semctl({objects.set}, GETVAL, 2)") == 5
         counts = [observer.result() for observer in observers]
+        late_counts = [observer.result() for observer in late_observers if role != "asked"]
         run.await_expulsion(victim)
         run.restart(victim) if fault == "crash" else run.heal()
         run.rejoin(victim)
@@ -147,7 +153,10 @@ def test_a_node_fails_during_an_inquiry(scenario, role, fault):
         # A busy machine may stretch the pause past the lease, and the survivor then ends with its node.
         survived = survivor.runs()
         assert not (survived and role == "asked")
-        assert set(counts) <= ({1} if survived else {0} if role == "asked" else {0, 1}), counts
+        right = {1} if survived else {0} if role == "asked" else {0, 1}
+        assert set(late_counts) <= right, late_counts
+        # As on Linux, a call that began before anyone could see the end may count the killed process.
+        assert set(counts) <= (right if role == "asked" else right | {2}), counts
         assert [observer(question) for observer, question in observers.items()] == [int(survived)] * 4
         assert witness(f"semctl({objects.set}, GETVAL, 2)") == 5
     run.verdict()
