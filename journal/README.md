@@ -330,6 +330,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [mlockall-counts-views](bugs/mlockall-counts-views.md) | `mlockall` counts each writable attachment twice |
 | [mount-test-flake](bugs/mount-test-flake.md) | A test of mounts failed when another test ended |
 | [moved-process-unfenced](bugs/moved-process-unfenced.md) | A process that changed cgroup ran on after its undo was applied |
+| [moved-while-frozen](bugs/moved-while-frozen.md) | A frozen program runs for an instant when it is moved to another cgroup (open) |
 | [mpi-misses-free](bugs/mpi-misses-free.md) | MPI libraries did not hear that `free` had unmapped a buffer |
 | [mpich-still-misses-free](bugs/mpich-still-misses-free.md) | A linked UCX still did not hear `free` |
 | [munmap-runs-without-its-mmap](bugs/munmap-runs-without-its-mmap.md) | A library's own `munmap` ran, and its `mmap` did not |
@@ -486,7 +487,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [tsan-dies-at-login](bugs/tsan-dies-at-login.md) | A batch task with ThreadSanitizer died before main |
 | [tsan-program-dies-of-wake](bugs/tsan-program-dies-of-wake.md) | A ThreadSanitizer program that handled a signal was killed by the wake signal |
 | [two-drains-hang](bugs/two-drains-hang.md) | Two drains at once left too few nodes, and both hung |
-| [two-ends-order](bugs/two-ends-order.md) | Two ends on two nodes can be applied in the wrong order (open) |
+| [two-ends-order](bugs/two-ends-order.md) | Two ends on two nodes were applied in the wrong order (open for a fork's last pid) |
 | [two-execs-killed-by-wake](bugs/two-execs-killed-by-wake.md) | The wake signal killed a new program while the first thread was in an `exec` too |
 | [two-mremaps](bugs/two-mremaps.md) | Two threads that moved attachments made the agent forget one |
 | [two-trials-never-elect](bugs/two-trials-never-elect.md) | Two trial machines in one council said for ever that it was electing a leader |

@@ -20,18 +20,6 @@ at the top priority, on every core that their cpuset allows.
 
 **Cost.** One more BPF program for each node, which runs only at a move.
 
-## What is still open: moved-while-frozen
-
-The kernel wakes the moved process before it tells anyone, so that process runs until the warden's SIGKILL arrives. `test_a_frozen_program_that_is_moved_out_never_runs` shows it, and is expected to fail.
-The first and the last of these ways were built, and only the last was kept. The test machine's kernel refused the fourth.
-
-| Way | Why not |
-|---|---|
-| keep every frozen thread in a ptrace stop too | eight programs that were moved half a second into a freeze then never ran. But SIGTERM no longer ended a frozen program, which is the commoner case. It also cannot hold a traced program, nor any until it has been seized |
-| leave a SIGSTOP pending | only SIGCONT takes it back, which programs see |
-| `bpf_send_signal_task` at the tracepoint | needs Linux 6.13, and still follows the wake-up |
-| an fentry program on `cgroup_leave_frozen`, which runs in the thawed thread | it should be exact, but loading even an empty one gave EPERM, so it never ran. A function takes 38 programs, so a machine's nodes would also have to share one |
-| poll `/proc` | the gap is the period, and 150 local nodes would poll at real-time priority |
-| wake the warden from the tracepoint | chosen |
-
 **A wrong guess.** The first version read the ring through libbpf. It passed with a lone warden and crashed in a real agent: the warden drops the large anonymous mappings that it inherits, and libbpf's reader lived in one.
+
+**Still open.** A frozen process [runs for an instant](moved-while-frozen.md) after it is moved.

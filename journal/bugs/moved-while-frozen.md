@@ -1,0 +1,20 @@
+# A frozen program runs for an instant when it is moved to another cgroup
+
+**Open.** This is what remains of [moved-process-unfenced](moved-process-unfenced.md).
+
+The kernel wakes the moved process before it tells anyone, so that process runs until the warden's SIGKILL arrives. `test_a_frozen_program_that_is_moved_out_never_runs` shows it, and is expected to fail.
+The first and the last of these ways were built, and only the last was kept. The test machine's kernel refused the fourth.
+
+| Way | Why not |
+|---|---|
+| keep every frozen thread in a ptrace stop too | eight programs that were moved half a second into a freeze then never ran. But SIGTERM no longer ended a frozen program, which is the commoner case. It also cannot hold a traced program, nor any until it has been seized |
+| leave a SIGSTOP pending | only SIGCONT takes it back, which programs see |
+| `bpf_send_signal_task` at the tracepoint | needs Linux 6.13, and still follows the wake-up |
+| an fentry program on `cgroup_leave_frozen`, which runs in the thawed thread | it should be exact, but loading even an empty one gave EPERM, so it never ran. A function takes 38 programs, so a machine's nodes would also have to share one |
+| poll `/proc` | the gap is the period, and 150 local nodes would poll at real-time priority |
+| wake the warden from the tracepoint | chosen |
+
+## A second try at the exact hook
+
+On Linux 7.3, as root, libbpf found `cgroup_leave_frozen` in the kernel's BTF. Loading a two-instruction fentry program for it gave EPERM again, with an empty verifier log. We did not find out why.
+So the hook remains unbuilt, since it could not be tested. This does not show that no fix exists: on a kernel that accepts fentry programs, that one should send SIGKILL to a thread that thaws while its node is frozen.
