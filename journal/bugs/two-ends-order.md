@@ -2,6 +2,10 @@
 
 **Fixed** by [holding each exit](../decisions/held-exits.md) until its undo is committed. The claim below that a SIGKILL cannot be held was wrong. The test is now in `tests/clients/test_exits.py`, and passes.
 
+**Still open: fork-sets-last-pid-late.** An end beside another node's `shmdt` is in order now, but one beside a `fork` is not. The fork's count becomes [overdue](../decisions/overdue-ends.md) during a cut, and the fork returns.
+A process of another node then ends, and the count arrives last and sets `shm_lpid`. `test_an_end_after_a_change_on_a_slow_node_sets_the_last_pid` passes for `shmdt`, and is expected to fail for `fork`. It is not strict, since a slow machine can miss its cut of 1 s.
+A fork could wait for its count as `shmdt` does, but then every fork with a segment would hang during a cut. That was not built.
+
 **Found by** the authors of 0.4.0. One process has posted with SEM_UNDO and another has taken that unit with it. If the taker ends first the
 value ends at 0. If the poster does, its undo is clamped and the value ends at 1. The order also shows in GETPID and `shm_lpid`.
 

@@ -1,8 +1,12 @@
 """Nobody sees a process end until its pages are saved, and its undo and detaches are committed."""
 
+import ctypes
 import fcntl
+import mmap
 import os
 import signal
+import struct
+from pathlib import Path
 
 import pytest
 from localcluster import LocalCluster, eventually
@@ -154,6 +158,78 @@ def test_an_exit_announces_no_unsaved_page(world, news):
     after = saved()
     victim.runner.send_signal(signal.SIGCONT)
     assert after >= before + PAGES
+
+
+ENDS = {"exit": "os._exit(0)", "kill": "os.kill(os.getpid(), 9)", "exec": "os.execv('/bin/sleep', ['sleep', '600'])"}
+
+
+class Pinner:
+    """The victim holds a lock, and has written a page that its pipe keeps pinned."""
+
+    def __init__(self, world, habit="0"):
+        self.world, self.lock, self.segment, self.pipe = world, world.set(1), world.segment(), world.folder / "pipe"
+        os.mkfifo(self.pipe)
+        assert world.victim(f"semop({self.lock}, {HOLD})") == 0
+        page = world.victim(f"libc.shmat({self.segment}, None, 0)")
+        assert world.victim(habit) == 0
+        world.victim("os.dup2(os.open('/dev/null', os.O_WRONLY), 2)")  # the agent tells it of the pin
+        world.victim(f"ctypes.memset({page}, 1, 1), os.open('{self.pipe}', os.O_RDWR)")
+        # From outside, since a program's own vmsplice gets a copy.
+        mapped = Path(f"/proc/{world.victim.host_pid}/map_files/{page:x}-{page + 4096:x}")
+        with mapped.open("r+b") as file, mmap.mmap(file.fileno(), 4096) as view, self.pipe.open("w") as pipe:
+            part = struct.pack("PN", ctypes.addressof(ctypes.c_char.from_buffer(view)), 1)
+            assert ctypes.CDLL(None).vmsplice(pipe.fileno(), part, 1, 0) == 1
+        world.victim(f"ctypes.memset({page}, 2, 1)")
+        self.saved_before = self.saved()
+
+    def saved(self):
+        return self.world.machines.ask_agent(VICTIM, "activity")["counters"]["pages_saved"]
+
+    def value_and_nattch(self, observer):
+        return observer(f"semctl({self.lock}, GETVAL), nattch({self.segment})")
+
+
+@pytest.mark.parametrize("end, node, habit", [("exit", 0, "0"), ("kill", VICTIM, "libc.mlockall(1)"), ("exec", 0, "0")])
+def test_an_end_frees_its_own_pin_and_is_settled_for_whoever_saw_it(world, end, node, habit):
+    observer, pinner = world.spawn(node), Pinner(world, habit)
+    assert world.victim(ENDS[end]) == "ended"
+    assert pinner.value_and_nattch(observer) == (end != "exec", 0)
+    assert pinner.saved() > pinner.saved_before
+
+
+@pytest.mark.parametrize("end", ["exit", "exec"])
+def test_an_undo_a_detach_and_the_runner_outwait_a_pin_that_outlasts_the_process(world, end):
+    pinner = Pinner(world)
+    with pinner.pipe.open():
+        assert world.victim(ENDS[end]) == "ended"
+        assert pinner.value_and_nattch(world.observer) == (0, 1)
+        assert world.victim.runner.poll() is None
+    eventually(lambda: pinner.value_and_nattch(world.observer) == (end != "exec", 0))
+    assert pinner.saved() > pinner.saved_before
+    assert end == "exec" or world.victim.runner.wait(60) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: end-passes-pinned-page")
+def test_an_end_beside_a_lasting_pin_is_not_seen_before_its_undo(world):
+    pinner = Pinner(world)
+    with pinner.pipe.open():
+        world.victim.kill()
+        assert pinner.value_and_nattch(world.observer) == (1, 0)
+
+
+LATE_FORK = pytest.mark.xfail(raises=AssertionError, reason="known issue: fork-sets-last-pid-late")
+
+
+@pytest.mark.parametrize("change", ["shmdt", pytest.param("fork", marks=LATE_FORK)])
+def test_an_end_after_a_change_on_a_slow_node_sets_the_last_pid(world, change):
+    id, leaver = world.segment(), world.spawn(1)
+    assert leaver(f"shmat({id})") == 0
+    page = world.victim(f"libc.shmat({id}, None, 0)")
+    with world.slow(seconds=1):
+        # After a fork, whichever of the two returns first answers.
+        assert world.victim(f"libc.shmdt(ctypes.c_long({page}))" if change == "shmdt" else "os.fork()") >= 0
+        leaver.kill()
+    assert world.observer(f"last_pid({id})") == leaver.pid
 
 
 def test_a_program_cannot_turn_off_the_accounting_that_holds_exits(world):

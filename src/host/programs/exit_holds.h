@@ -14,6 +14,9 @@ using ExitHold = std::shared_ptr<void>;
 // Stands for a process that the agent has never identified, such as one in a pid namespace of its own.
 inline constexpr int32_t kUnknownProcess = 0;
 
+// Stands for all that were let go before their undo and detaches could leave. Answers to homes wait for it.
+inline constexpr int32_t kEarlyLeavers = -1;
+
 // What each process's exit has to wait for, by pid. A hold may outlive this, and then means nothing.
 class ExitHolds {
  public:

@@ -40,7 +40,7 @@ absl::StatusOr<Process*> Lives::follow(pid_t host_tid, const proc::Status& statu
   if (os::has_ended(pidfd.get())) return ended();
 
   if (const Process* known = find_by_pid(status.pid); known != nullptr && os::has_ended(known->pidfd.get())) {
-    report_exit(known->id);  // its pid has been used again
+    on_ended(known->id);  // its pid has been used again
   }
   Process* process = find_by_pid(status.pid);
   if (process == nullptr) {
@@ -58,7 +58,7 @@ absl::StatusOr<Process*> Lives::follow(pid_t host_tid, const proc::Status& statu
 
 Process& Lives::add(pid_t host_tid, const proc::Status& status, sysv::KeySpaceId space, os::Fd pidfd) {
   const ProcessId id = ++last_id_;
-  os::EventLoop::Watch watch = loop_.watch(pidfd.get(), EPOLLIN, [this, id](uint32_t) { report_exit(id); });
+  os::EventLoop::Watch watch = loop_.watch(pidfd.get(), EPOLLIN, [this, id](uint32_t) { on_ended(id); });
   const Process* sharer = nullptr;
   if (const auto parent = proc::status(status.host_parent)) sharer = find_by_pid(parent->pid);
   const bool shares = sharer != nullptr && sharer->may_share_undo && sharer->host_pid == status.host_parent &&
@@ -124,8 +124,9 @@ void Lives::hold_departure(int32_t pid, proc::Departure departure, std::function
     if (departure == proc::Departure::Exit) {
       begin_exit(*process, true);
     } else {
-      after_saves(*process, false,
-                  [this, id = process->id, hold = holds_.take(pid)] { report_departure(id); });
+      after_saves(*process, false, [this, id = process->id, hold = hold_for_saves(*process)] {
+        if (hold->use_count() != 0) report_departure(id);  // or else it runs its next program already
+      });
     }
   }
   holds_.when_free(pid, std::move(let_go));
@@ -157,10 +158,39 @@ void Lives::look_for_exits(Time now) {
 void Lives::begin_exit(Process& process, bool has_memory) {
   process.is_exiting = true;
   const bool undoes = undo_users_[process.undo] == 1 && caller_.may_have_adjustments(process.undo);
-  after_saves(process, undoes, [this, id = process.id, has_memory, hold = holds_.take(process.pid)] {
+  after_saves(process, undoes, [this, id = process.id, has_memory, hold = hold_for_saves(process)] {
+    if (find(id) != nullptr && find(id)->left_early) return report_exit(id);
     if (has_memory) report_departure(id);
     if (find(id) != nullptr) report_exit(id, [hold] {});
   });
+}
+
+std::shared_ptr<ExitHold> Lives::hold_for_saves(Process& process) {
+  auto hold = std::make_shared<ExitHold>(holds_.take(process.pid));
+  process.hold = hold;
+  return hold;
+}
+
+ExitHold Lives::let_go_early(ProcessId id) {
+  ExitHold answers = holds_.take(kEarlyLeavers);
+  Process& process = processes_.at(id);
+  process.left_early = process.is_exiting;
+  if (const std::shared_ptr<ExitHold> hold = process.hold.lock()) hold->reset();
+  return answers;
+}
+
+void Lives::on_ended(ProcessId id) {
+  Process& process = processes_.at(id);
+  if (!process.left_early) return report_exit(id);
+  forget_pid(process);
+  forget_execs(id);
+  process.watch = {};
+}
+
+// One that left early may have lost its pid to another.
+void Lives::forget_pid(const Process& process) {
+  if (const auto found = by_pid_.find(process.pid); found != by_pid_.end() && found->second == process.id)
+    by_pid_.erase(found);
 }
 
 void Lives::after_saves(const Process& process, bool releases, std::function<void()> done) {
@@ -174,7 +204,7 @@ void Lives::after_saves(const Process& process, bool releases, std::function<voi
 void Lives::sweep(size_t count) {
   absl::erase_if(executing_,
                  [&](const auto& entry) { return loop_.clock().now() - entry.second > kLongestExec; });
-  for (count = std::min(count, size()); count > 0 && size() > 0; --count) {
+  for (count = std::min(count, size()); count > 0 && !by_pid_.empty(); --count) {
     const auto next = by_pid_.upper_bound(swept_);
     const auto [pid, id] = next == by_pid_.end() ? *by_pid_.begin() : *next;
     swept_ = pid;
@@ -186,7 +216,7 @@ void Lives::examine(ProcessId id) {
   Process* process = find(id);
   if (process == nullptr) return;
   const bool memory_gone = process->memory.gone();  // first: an exit may begin at any moment
-  if (os::has_ended(process->pidfd.get())) return report_exit(id);
+  if (os::has_ended(process->pidfd.get())) return on_ended(id);
   if (!notice_exit(id) && memory_gone) report_exec(*process, process->host_pid);
 }
 
@@ -202,7 +232,7 @@ void Lives::report_exit(ProcessId id, std::function<void()> undone) {
   // Out of the tables first, in case an observer asks for deaths. The pidfd lasts until the end.
   const auto node = processes_.extract(id);
   const Process& process = node.mapped();
-  by_pid_.erase(process.pid);
+  forget_pid(process);
   forget_execs(id);
   for (ProcessObserver* observer : std::vector(observers_)) observer->on_exit(id);
   release(process.undo, process.pid, std::move(undone));

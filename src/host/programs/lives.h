@@ -24,9 +24,11 @@ struct Process {
   int32_t pid = 0;
   sysv::KeySpaceId space = sysv::kDefaultSpace;
   sysv::UndoList undo = 0;
-  bool may_share_undo = false;  // with a child
-  uint64_t image = 0;           // Hello::image, once one has come
-  bool is_exiting = false;      // and its pages are being saved
+  bool may_share_undo = false;   // with a child
+  uint64_t image = 0;            // Hello::image, once one has come
+  bool is_exiting = false;       // and its pages are being saved
+  bool left_early = false;       // its exit no longer waits for that, but its report does
+  std::weak_ptr<ExitHold> hold;  // what keeps its exit or exec waiting for the saves
   proc::AddressSpace memory;
   os::Fd pidfd;
   os::DescriptorCharge charge;  // for those two
@@ -52,10 +54,13 @@ class Lives {
   void add_observer(ProcessObserver& observer) { observers_.push_back(&observer); }
   void remove_observer(ProcessObserver& observer) { std::erase(observers_, &observer); }
 
-  // These three are the Server's.
+  // These four are the Server's.
   void hold_exit(int32_t pid, std::function<void()> let_go);
   ExitHold delay_exit(int32_t pid) { return holds_.take(pid); }
+  ExitHold let_go_early(ProcessId id);
   bool notice_exit(ProcessId id);
+
+  void after_early_leavers(std::function<void()> done) { holds_.when_free(kEarlyLeavers, std::move(done)); }
 
   // The same as hold_exit(), for an exit or exec that is held before it has given up its memory.
   void hold_departure(int32_t pid, proc::Departure departure, std::function<void()> let_go);
@@ -86,6 +91,9 @@ class Lives {
  private:
   Process& add(pid_t host_tid, const proc::Status& status, sysv::KeySpaceId space, os::Fd pidfd);
   void examine(ProcessId id);
+  void on_ended(ProcessId id);
+  void forget_pid(const Process& process);
+  std::shared_ptr<ExitHold> hold_for_saves(Process& process);
   void report_departure(ProcessId id);
   void report_exec(Process& process, pid_t host_tid);
   void begin_exit(Process& process, bool has_memory = false);

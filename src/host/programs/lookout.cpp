@@ -36,8 +36,10 @@ std::string wording(const sysv::Caution& caution) {
 }  // namespace
 
 void Lookout::look(sysv::Matter matter, std::vector<sysv::CallId> sleepers, std::function<void()> done) {
-  looks_.push_back({matter, std::move(sleepers), std::move(done), clock_.now() + kLongestLook});
-  next_look_ = Time::min();
+  lives_.after_early_leavers([this, matter, sleepers = std::move(sleepers), done = std::move(done)] {
+    looks_.push_back({matter, sleepers, done, clock_.now() + kLongestLook});
+    next_look_ = Time::min();
+  });
 }
 
 void Lookout::take_looks(Time now) {

@@ -143,6 +143,10 @@ class Server {
   // For something that must be committed before the process is seen to end.
   ExitHold delay_exit(int32_t pid);
 
+  // Lets a process's exit or exec go on, although its pages are still being saved. Its on_exit and its undo
+  // still wait, and no on_departure comes. No home's question is answered while the result lasts.
+  ExitHold let_go_early(ProcessId process);
+
   // Whether the process has begun to exit. If so its on_exit comes, perhaps at once.
   bool notice_exit(ProcessId process);
 

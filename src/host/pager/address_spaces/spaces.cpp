@@ -368,6 +368,7 @@ void Spaces::remove_if_dead(AddressSpaceId id, Ending how) {
   if (found == entries_.end() || found->second.space->alive()) return;
   if (wiring_.server->notice_exit(found->second.owner.process)) return;  // its pages are saved first
   Entry& entry = found->second;
+  if (!entry.saving.expired()) return;
   if (!entry.was_identified && entry.space->layout().size() != 0)
     exiting_[entry.key_space].push_back(wiring_.server->delay_exit(programs::kUnknownProcess));
   detach_all(entry, how);
@@ -406,24 +407,38 @@ void Spaces::on_leaving(programs::ProcessId process, sysv::KeySpaceId space, boo
     for (const Mapping& run : find(bound->second)->layout().runs())
       wiring_.cache->on_unmapped(owner(bound->second).pid, run.segment);
   }
-  const auto hold = std::make_shared<programs::ExitHold>(saving);
-  leavers_[process] = {wiring_.now(), hold};
-  exiting_[space].push_back(hold);
+  leavers_[process] = {wiring_.now(), saving};
+  exiting_[space].push_back(saving);
 }
 
 void Spaces::excuse_leavers(pages::SegmentId segment, bool by_driver) {
+  if (wiring_.cache->has_unconfirmed_saves()) return;
+  const Time now = wiring_.now();
+  // A home's question is about all key spaces, and a lasting pin must hold up only its own.
+  for (auto& [process, leaver] : early_leavers_) {
+    if (now - leaver.since >= kWaitForOwnPin) saved_.push_back(std::exchange(leaver.answers, {}));
+  }
+  std::vector<programs::ProcessId> excused;
   for (auto& [process, leaver] : leavers_) {
     const auto bound = by_process_.find(process);
-    const std::shared_ptr<programs::ExitHold> saving = leaver.saving.lock();
-    if (!saving || bound == by_process_.end() || wiring_.now() - leaver.since < kWaitForOwnPin ||
-        !find(bound->second)->layout().maps(segment) || wiring_.cache->has_unconfirmed_saves())
+    if (leaver.saving.expired() || bound == by_process_.end() || now - leaver.since < kWaitForOwnPin ||
+        !find(bound->second)->layout().maps(segment))
       continue;
-    leaver.since = wiring_.now();
-    const Owner& who = owner(bound->second);
-    if (by_driver && !programs::proc::has_device_open(who.host_pid)) continue;
-    spdlog::warn("process {} leaves segment {} before a pinned page is saved, since the pin may be its own",
-                 who.pid, segments_.shmid(segment));
-    saved_.push_back(std::move(*saving));
+    leaver.since = now;
+    Entry& entry = entries_.at(bound->second);
+    if (by_driver && !programs::proc::has_device_open(entry.owner.host_pid)) continue;
+    spdlog::warn(
+        "process {} is let go before a pinned page of segment {} is saved, since the pin may be its own; its "
+        "undo and detaches still wait",
+        entry.owner.pid, segments_.shmid(segment));
+    entry.saving = leaver.saving;
+    excused.push_back(process);
+  }
+  for (const programs::ProcessId process : excused) {
+    const auto leaver = leavers_.extract(process);
+    if (!leaver) continue;
+    owners_.erase(process);
+    early_leavers_[process] = {leaver.mapped(), wiring_.server->let_go_early(process)};
   }
 }
 
@@ -436,7 +451,7 @@ void Spaces::on_departure(programs::ProcessId process) {
 }
 
 void Spaces::on_exit(programs::ProcessId process) {
-  leave(process, Ending::Unseen);
+  leave(process, early_leavers_.contains(process) ? Ending::Seen : Ending::Unseen);
   owners_.erase(process);
   leavers_.erase(process);
 }
@@ -473,6 +488,10 @@ void Spaces::save_for_exits() {
     });
   }
   std::exchange(saved_, {}).clear();
+  absl::erase_if(early_leavers_, [&](const auto& entry) {
+    if (entry.second.saving.expired()) saved_.push_back(entry.second.answers);
+    return entry.second.saving.expired();
+  });
 }
 
 void Spaces::poll() {
@@ -516,6 +535,7 @@ void Spaces::end() {
   leavers_.clear();
   exiting_.clear();
   saved_.clear();
+  std::exchange(early_leavers_, {}).clear();
   per_user_.clear();
   unsettled_.clear();
   unrecounted_.clear();

@@ -61,8 +61,8 @@ class Spaces final : public programs::ProcessObserver {
   Time next_deadline() const;
 
   // A page of the segment stays pinned, `by_driver` or by a plain reference. The kernel does not say for
-  // whom, and a process's own pin may end only as its files close. So one that could own it leaves without
-  // that save.
+  // whom, and a process's own pin may end only as its files close. So one that could own it is let go,
+  // and only its undo and detaches wait for that save.
   void excuse_leavers(pages::SegmentId segment, bool by_driver);
 
   // Finds the ends that nobody reported, and retries what had to wait.
@@ -95,6 +95,7 @@ class Spaces final : public programs::ProcessObserver {
     Maker maker;
     sysv::KeySpaceId key_space = sysv::kDefaultSpace;  // the owner's
     std::array<uint64_t, kBells> rings{};              // since the wait for each bell began
+    std::weak_ptr<void> saving;  // its detaches wait for this, though its process was let go
     bool was_identified = false;
     bool muted = false;
     bool surveyed = false;  // since its events were last read
@@ -107,7 +108,11 @@ class Spaces final : public programs::ProcessObserver {
 
   struct Leaver {
     Time since;
-    std::weak_ptr<programs::ExitHold> saving;
+    std::weak_ptr<void> saving;
+  };
+
+  struct EarlyLeaver : Leaver {
+    programs::ExitHold answers;  // until the pin has proved to be another's
   };
 
   AddressSpaceId next_id();
@@ -146,6 +151,7 @@ class Spaces final : public programs::ProcessObserver {
       exiting_;  // their release is yet to begin
   std::vector<programs::ExitHold> saved_;
   absl::flat_hash_map<programs::ProcessId, Leaver> leavers_;
+  absl::flat_hash_map<programs::ProcessId, EarlyLeaver> early_leavers_;
   absl::node_hash_map<AddressSpaceId, Entry> entries_;
   absl::flat_hash_map<programs::ProcessId, AddressSpaceId> by_process_;
   absl::flat_hash_set<programs::ProcessId> owners_;  // processes whose writes may be unsaved
