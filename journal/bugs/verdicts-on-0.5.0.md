@@ -11,7 +11,7 @@ A model that wrote none of the product classed 0.5.0's 59 known issues, and adde
 | Listed machines return empty behind a cut | Fixed by [an explicit founding](../decisions/founding-and-retiring.md). |
 | [futex-wait-loses-page](futex-wait-loses-page.md) | Fixed for plain programs. Row. |
 | [release-passes-slow-aio](release-passes-slow-aio.md) | Fixed: the release waits, in its own key space. |
-| An exit's undo, or `wait`, announces unsaved pages | Fixed by [held exits](../decisions/held-exits.md). |
+| An exit's undo, or `wait`, announces unsaved pages | Fixed by [held exits](../decisions/held-exits.md). An end can still show before a page is saved that the process itself has pinned. Row. |
 | [A late `clear-pages`](late-clear-pages.md) | Fixed, except for a page that a hardware error takes meanwhile. |
 | Three unsafe settings | [Deleted](../decisions/removing-unsafe-settings.md). |
 | [Slurm's scripts remove a running job's objects](slurm-scripts-misname-runs.md) | Fixed. |
@@ -24,7 +24,7 @@ A model that wrote none of the product classed 0.5.0's 59 known issues, and adde
 
 | Bug | Verdict |
 |---|---|
-| [two-ends-order](two-ends-order.md), [torn-info](torn-info.md) | Fixed by held exits. |
+| [two-ends-order](two-ends-order.md), [torn-info](torn-info.md) | Fixed by held exits, but for the last pid that a `fork` sets. Row. |
 | [killed-remove-is-torn](killed-remove-is-torn.md), [brief-stop-gives-no-eintr](brief-stop-gives-no-eintr.md); a killed sleeper takes nothing | Fixed by [held calls](../decisions/held-calls.md). |
 | [An alarmed `semop` takes units that arrive late](alarm-jump-loses-message.md) | A post that follows the alarm is left alone, and a test now says so. That rests on summonses, so it needs another answer before they are deleted. |
 | local-files-give-other-keys | [Fixed](../decisions/one-key-for-one-path.md). It opened `renamed-file-shares-key`, which is loud. |
@@ -32,7 +32,7 @@ A model that wrote none of the product classed 0.5.0's 59 known issues, and adde
 | [script-misses-listing](script-misses-listing.md), [freeze-cuts-segment-transfer](freeze-cuts-segment-transfer.md), [profile-calls-reader-a-writer](profile-calls-reader-a-writer.md) | Fixed. |
 | [A static timed wait misses its signal](static-wait-misses-signal.md) | Two holes are closed. The reported failures could not be reproduced, so we do not know that these were their cause. |
 | [one-parent-for-all-jobs](one-parent-for-all-jobs.md) | Fixed, but for launchers other than Slurm and PMIx. Row. |
-| [pids-come-back-soon](pids-come-back-soon.md) | Fixed up to 16 nodes, and five times rarer up to 160. Row. |
+| [pids-come-back-soon](pids-come-back-soon.md) | Fixed up to 16 nodes, and five times rarer up to 160. An upgraded cluster keeps its old ranges. Row. |
 | [pinned-read-only-stale](pinned-read-only-attachment.md) | Fixed for an unprivileged user who may write the segment. Row. |
 | [inexact-statistics](inexact-statistics.md) | `shm_nattch` and `shm_lpid` are mostly fixed. An exact `shm_rss` would make filling a segment 20 times slower. Row. |
 | [`glob`, pidfds and `tgkill` miss remote pids](lookups-miss-other-nodes.md) | `glob` and a probe by `tgkill` are fixed, and the rest is loud in dynamic programs. |
@@ -47,7 +47,7 @@ A model that wrote none of the product classed 0.5.0's 59 known issues, and adde
 | [hidden-wake](differences-that-stay.md) | Left. Such a wake faulted in none of 40 tries just after a store, so the pager cannot see it. Row. |
 | [Group numbers coincide; two jobs use the same keys](differences-that-stay.md) | Left, by argument. The second is Linux's behaviour. |
 | [all-holders-killed](zeros-after-kill.md) | Left. A holder that SIGKILL cannot end would hang a container's teardown. That does not prove that no fix exists. Row. |
-| moved-while-frozen | Left. Row. |
+| [moved-while-frozen](moved-while-frozen.md) | Left. The only exact hook is a BPF program that our kernel refused to load. Row. |
 | Voters return with old folders behind a cut | No fix can work: they cannot tell it from a reboot. If the listed machines were retired meanwhile, the real cluster now [runs on beside theirs](../decisions/founding-and-retiring.md), where 0.5.0 froze and then lost it. |
 | A virtual machine is suspended with its clock | No fix can work, since only a clock can end a lease behind a cut. |
 
