@@ -357,6 +357,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [own-death-signal-never-comes](bugs/own-death-signal-never-comes.md) | A first program's own `PR_SET_PDEATHSIG` does not fire when its launcher ends |
 | [own-exit-late-call](bugs/own-exit-late-call.md) | A dead process's msgrcv took a message that was sent after its end |
 | [own-group-signal-still-twice](bugs/own-group-signal-still-twice.md) | A program in a process group of its own gets a scheduler's signal twice |
+| [partial-shutdown-loses-shards](bugs/partial-shutdown-loses-shards.md) | The start after a shutdown that missed nodes has lost shards |
 | [passed-over-takes-higher-type](bugs/passed-over-takes-higher-type.md) | A receiver that had been passed over took a higher type than was queued |
 | [patient-request-never-ends](bugs/patient-request-never-ends.md) | A guess at a write right stayed open for ever |
 | [pid-1-not-listed](bugs/pid-1-not-listed.md) | `ps -p 1` found nothing |

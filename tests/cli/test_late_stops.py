@@ -2,6 +2,7 @@
 
 import signal
 
+import pytest
 from support import *
 from test_leaving import agent_pid, await_rest
 from test_membership import KEYS, RECEIVE, SEND, stop_as_the_unit_does
@@ -77,3 +78,18 @@ def test_a_shutdown_names_the_nodes_that_it_cannot_reach():
         done = cluster.keyspan("shutdown", "--node", 0, check=False)
         assert done.returncode == 1 and "no answer came from node3;" in done.stderr
         eventually(lambda: [is_dead(agent) for agent in agents] == [True, True, True, False])
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: partial-shutdown-loses-shards")
+def test_the_start_after_a_shutdown_that_missed_nodes_has_no_lost_shards():
+    """Not strict: on a slow machine, the new council might start afresh before it hears from the two."""
+    with LocalCluster(5) as cluster:
+        voters = [agent_pid(cluster, node) for node in range(3)]
+        cluster.drill("cut", "3,4")
+        cluster.keyspan("shutdown", "--node", 0, check=False)
+        eventually(lambda: all(map(is_dead, voters)), 3 * PATIENCE)
+        cluster.drill("heal")
+        for node in range(3):
+            cluster.drill("restart", node)
+        eventually(lambda: cluster.run(0, ["true"], check=False).returncode == 0, 3 * PATIENCE)
+        assert cluster.ask_agent(0, "status")["shards"]["lost"] == 0
