@@ -158,6 +158,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [What each size showed](measurements/scale.md)
 - [Time to an image on one machine](measurements/time-to-an-image.md)
 - [What holding calls and exits costs](measurements/cost-of-the-holds.md)
+- [Checking the promises after the holds](measurements/checking-the-holds.md)
 
 ## Bugs
 
