@@ -3,12 +3,20 @@
 Found by a model tester. Two of five nodes were cut off, and `keyspan shutdown` ended the three voters. It failed, as it should, and named the two. The cut was healed and the voters were started while those two still ran.
 The cluster then served with 2,765 of 3,072 shards lost, where a complete shutdown gives an empty cluster. The programs on the two nodes died of SIGBUS.
 
-**Cause.** [The order is not stored](../decisions/stops-and-shutdown.md#shutdown), so the next start cannot tell it from a crash of three machines, and keeps what the survivors hold.
+**Cause.** [The order](../decisions/stops-and-shutdown.md#shutdown) was not stored, so the next start could not tell it from a crash of three machines, and kept what the survivors held.
 
-**Open.** No fix was tried. One would be for the voters to store the order and repeat it to older members. It would have to work without a council, as the order does.
-Until then, run `keyspan shutdown` on the named nodes before starting any agent, or on the whole cluster afterwards. The tester tried both, and each gave a cluster that worked.
+**Fix.** An agent that a shutdown ends writes its node id to `shut-down` in its data folder, and the next agent names it when it applies. A recovering council starts empty if most of its voters name members of the newest map, and some shard has no holder left.
+The survivors are then told that the cluster has started anew. Node ids are random, so an old note matches no later map and is never removed.
 
-**Test.** `test_the_start_after_a_shutdown_that_missed_nodes_has_no_lost_shards` in `cli.late_stops`.
+| Rejected without being built | Why |
+|---|---|
+| Any agent with a note repeats the order | A shutdown that reached one cut-off node would destroy a healthy cluster when that node returned. |
+| The council commits the order | It must work with no council, and the log's format is released. |
+| With most voters' notes, do not wait for missing nodes | Disks restored from a backup that was made after a shutdown would hide a living cluster. |
+
+If most voters crashed instead of obeying, the start is one after a crash, and keeps what it can.
+
+**Tests.** `test_the_start_after_a_shutdown_that_missed_nodes_has_no_lost_shards` in `cli.late_stops`, and the one after it, which guards against the first rejected way.
 
 ## Seen once: a substitute voter exits with status 75
 

@@ -21,11 +21,11 @@ The rule replaced the last listed machine's wait, and the special case for a rep
 **Cost.** A bare SIGTERM takes about 3 s longer. Stopping a full cluster one machine at a time waits once a last copy has no room, and the log names `keyspan shutdown`.
 
 ## Shutdown
-The order goes from agent to agent, and not through the council, because it must also end a stop that waits for a council. It is not stored, so the next start is an ordinary reboot. Each agent stays 2 s, so that its confirmation arrives.
+The order goes from agent to agent, and not through the council, because it must also end a stop that waits for a council. The next start is an ordinary reboot. Each agent stays 2 s, so that its confirmation arrives.
 The one that was asked ends last, and the command waits for it. Members that never confirm are named.
 A node that has not joined knows no members. At first the command succeeded there while every other agent ran on, and now it fails and says so.
 
-Since nothing is stored, nodes that the order missed count as survivors. With two of five cut off and left running, the next start resumed from them with 2,765 of 3,072 shards lost. A second shutdown mends that.
+At first nothing was stored, so nodes that the order missed [counted as survivors](../bugs/partial-shutdown-loses-shards.md). Each agent now leaves a note.
 
 ## Checking a drain, and calling it off
 Comparing totals is not enough. In the test, three nodes have about 59 MB free each, and the leaver has one queue of 76 MB. So leavers report each copy's size, and the asking agent packs them, largest first. It is a forecast: objects can grow, and a node

@@ -2,7 +2,6 @@
 
 import signal
 
-import pytest
 from support import *
 from test_leaving import agent_pid, await_rest
 from test_membership import KEYS, RECEIVE, SEND, stop_as_the_unit_does
@@ -80,9 +79,7 @@ def test_a_shutdown_names_the_nodes_that_it_cannot_reach():
         eventually(lambda: [is_dead(agent) for agent in agents] == [True, True, True, False])
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: partial-shutdown-loses-shards")
 def test_the_start_after_a_shutdown_that_missed_nodes_has_no_lost_shards():
-    """Not strict: on a slow machine, the new council might start afresh before it hears from the two."""
     with LocalCluster(5) as cluster:
         voters = [agent_pid(cluster, node) for node in range(3)]
         cluster.drill("cut", "3,4")
@@ -93,3 +90,16 @@ def test_the_start_after_a_shutdown_that_missed_nodes_has_no_lost_shards():
             cluster.drill("restart", node)
         eventually(lambda: cluster.run(0, ["true"], check=False).returncode == 0, 3 * PATIENCE)
         assert cluster.ask_agent(0, "status")["shards"]["lost"] == 0
+
+
+def test_a_shutdown_that_reached_one_voter_leaves_the_objects_when_it_returns():
+    with LocalCluster(4) as cluster:
+        cluster.run(3, [*PERL, SEND])
+        voter = agent_pid(cluster, 0)
+        cluster.drill("cut", 0)
+        cluster.keyspan("shutdown", "--node", 0, check=False)
+        eventually(lambda: is_dead(voter), 3 * PATIENCE)
+        cluster.drill("heal")
+        cluster.drill("restart", 0)
+        eventually(lambda: cluster.run(0, ["true"], check=False).returncode == 0)
+        cluster.run(0, [*PERL, f"defined msgget($_, 0) or die qq($_: $!) for 1..{KEYS}"])

@@ -51,7 +51,7 @@ Leader::Leader(Context& context, Raft& raft, Ledger& ledger)
       seating_at_(context.now()),
       untidy_since_(context.now()),
       members_changed_at_(context.now()) {
-  if (ledger.state().recovering()) recovery_.emplace(context, ledger, roster_);
+  if (ledger.state().recovering()) recovery_.emplace(context, raft, ledger, roster_);
 }
 
 void Leader::reply(Answer::Kind kind, const Address& to, NodeId node, std::string reason) {

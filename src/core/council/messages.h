@@ -26,8 +26,9 @@ struct Application {
   std::string name;
   std::string domain;
   Settings settings;
+  NodeId shut_down_as = kNoNode;  // see Identity
 
-  KS_FIELDS(name, domain, settings)
+  KS_FIELDS(name, domain, settings, shut_down_as)
 };
 
 // From every node to the leader, a few times a second. It states all that the node wants.

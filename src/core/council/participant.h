@@ -20,8 +20,9 @@ struct Identity {
   NodeId node = kNoNode;
   Address address;
   std::string name;
-  std::string domain;        // empty: the node is a failure domain of its own
-  bool first_start = false;  // no cluster has had this council before, so it needs no found()
+  std::string domain;             // empty: the node is a failure domain of its own
+  bool first_start = false;       // no cluster has had this council before, so it needs no found()
+  NodeId shut_down_as = kNoNode;  // the last agent of this machine that `keyspan shutdown` ended
 };
 
 struct Voter {

@@ -27,8 +27,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// The agent was taken out of its cluster; a new one can join.
 constexpr int kLeasesToHang = 10;
+
+// The agent was taken out of its cluster; a new one can join.
 constexpr int kExitRemoved = 75;
 
 // Blocks them too, so call it before any thread starts.
@@ -96,7 +97,8 @@ void raise_priority() {
 
 int serve(const Config& config, bool is_installed) {
   std::vector<ListedName> names;
-  const node::Options options = node_options(config, &names);
+  node::Options options = node_options(config, &names);
+  options.identity.shut_down_as = read_shutdown_note(config.data_dir);
   for (const ListedName& name : names) {
     if (name.address.is_nowhere()) spdlog::warn("{}; trying to join through the others", name.failure);
   }
@@ -129,7 +131,9 @@ int serve(const Config& config, bool is_installed) {
       loop.watch(signals.get(), EPOLLIN | EPOLLET, [&](uint32_t) { agent.stop(); });
   watchdog.emplace(loop, kLeasesToHang * options.settings.lease);
   sd_notify(1, "READY=1");  // `keyspan run` now waits for admission instead of failing
-  return agent.run() == Agent::Ending::Removed ? kExitRemoved : 0;
+  const Agent::Ending ending = agent.run();
+  if (agent.shutdown().has_begun()) write_shutdown_note(config.data_dir, options.identity.node);
+  return ending == Agent::Ending::Removed ? kExitRemoved : 0;
 }
 
 int parse_and_serve(int argc, char** argv) {

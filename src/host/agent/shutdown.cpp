@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <fstream>
+
 #include "agent/headway.h"
 
 namespace keyspan::agent {
@@ -12,7 +14,20 @@ constexpr Duration kRound = 1s;
 // Time for a confirmation to arrive, even if it must be sent again.
 constexpr Duration kLinger = 2s;
 
+constexpr char kNoteName[] = "shut-down";
+
 }  // namespace
+
+void write_shutdown_note(const std::filesystem::path& data_dir, NodeId node) {
+  if (!(std::ofstream(data_dir / kNoteName) << node << '\n' << std::flush))
+    spdlog::warn("cannot write {}", (data_dir / kNoteName).string());
+}
+
+NodeId read_shutdown_note(const std::filesystem::path& data_dir) {
+  NodeId node = kNoNode;
+  std::ifstream(data_dir / kNoteName) >> node;
+  return node;
+}
 
 void Shutdown::order(Broadcast::Reply reply) {
   operators_.push_back(std::move(reply));

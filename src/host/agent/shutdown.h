@@ -2,9 +2,16 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <filesystem>
+
 #include "agent/broadcast.h"
 
 namespace keyspan::agent {
+
+// A note in the data folder names the last agent that a shutdown ended. The next start tells a shutdown that
+// missed some nodes from a crash by it.
+void write_shutdown_note(const std::filesystem::path& data_dir, NodeId node);
+NodeId read_shutdown_note(const std::filesystem::path& data_dir);
 
 // This agent's part in `keyspan shutdown`, in which every agent ends and hands nothing over.
 class Shutdown {

@@ -282,7 +282,8 @@ void LeaseClient::say_hello() {
               .stopping = stopping_,
               .silent_ward = ward_is_silent() ? ward_ : kNoNode};
   if (map().version == 0) {
-    hello.application = Application{context_.self.name, context_.self.domain, context_.settings};
+    hello.application =
+        Application{context_.self.name, context_.self.domain, context_.settings, context_.self.shut_down_as};
   }
   if (leader_) context_.post.send(*leader_, hello);
   unanswered_since_ = unanswered_since_.value_or(now);

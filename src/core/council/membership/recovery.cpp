@@ -98,7 +98,18 @@ bool Recovery::is_accounted_for(const Member& member, NodeId node) const {
   });
 }
 
-// Whether every member that answers is stopping, and all holders of some shard have restarted.
+// Most voters must say so, since a cluster goes on after a shutdown that reached only a few.
+bool Recovery::was_shut_down(const ClusterMap& map) const {
+  const Voters& voters = raft_.log().voters();
+  const size_t ended = std::ranges::count_if(voters, [&](const Voter& voter) {
+    const Contact* contact = roster_.find(voter.node);
+    return contact != nullptr && contact->hello && contact->hello->application &&
+           map.find(contact->hello->application->shut_down_as) != nullptr;
+  });
+  return 2 * ended > voters.size();
+}
+
+// Whether no member that answers is meant to run on, and all holders of some shard have restarted.
 bool Recovery::has_stopped(const ClusterMap& map) const {
   const bool runs_on = std::ranges::any_of(roster_.contacts(), [&](const auto& entry) {
     const Contact& contact = entry.second;
@@ -109,7 +120,8 @@ bool Recovery::has_stopped(const ClusterMap& map) const {
     if (contact != nullptr && contact->responsive()) return false;
     return map.find(node) == nullptr || is_accounted_for(*map.find(node), node);
   };
-  return !runs_on && std::ranges::any_of(map.shards, [&](const Placement& placement) {
+  if (runs_on && !was_shut_down(map)) return false;
+  return std::ranges::any_of(map.shards, [&](const Placement& placement) {
     return !placement.chain.empty() && std::ranges::all_of(placement.chain, is_gone);
   });
 }

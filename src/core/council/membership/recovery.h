@@ -14,12 +14,12 @@ State empty_cluster(Context& context, MapVersion version);
 //
 // If any member survives, and most are accounted for, the cluster resumes from the newest map that the log or
 // a survivor has. If every node that held a shard has restarted, it is a reboot, and the cluster starts
-// empty. So it is if the only survivors are stopping, and too late to save every shard. Until one of the two
-// is known, nobody is admitted.
+// empty. So it is if some shard is gone, and the survivors are stopping or have missed a shutdown. Until one
+// of the two is known, nobody is admitted.
 class Recovery {
  public:
-  Recovery(Context& context, const Ledger& ledger, Roster& roster)
-      : context_(context), ledger_(ledger), roster_(roster), started_(context.now()) {}
+  Recovery(Context& context, const Raft& raft, const Ledger& ledger, Roster& roster)
+      : context_(context), raft_(raft), ledger_(ledger), roster_(roster), started_(context.now()) {}
 
   void offer(ClusterMap map);
   void force() { forced_ = true; }
@@ -34,12 +34,14 @@ class Recovery {
   ClusterId living_cluster() const;
   bool is_forced() const { return forced_ || ledger_.state().recovery == Mandate::Forced; }
   bool is_accounted_for(const Member& member, NodeId node) const;
+  bool was_shut_down(const ClusterMap& map) const;
   bool has_stopped(const ClusterMap& map) const;
   void wait_for(std::vector<std::string> missing, bool waited);
   std::optional<State> resume(NodeId newest, bool waited);
   std::optional<State> reboot(const ClusterMap& map, bool waited);
 
   Context& context_;
+  const Raft& raft_;
   const Ledger& ledger_;
   Roster& roster_;
   Time started_;
