@@ -17,11 +17,16 @@ function(keyspan_unit_test name library)
   keyspan_test(unit.${name} CORES 1 COMMAND ${name}_test)
 endfunction()
 
-# keyspan_pytests(GROUP) makes the test GROUP.NAME from each test_NAME.py of the current folder.
+# keyspan_pytests(GROUP CORES N [LONG NAME...]) makes the test GROUP.NAME from each test_NAME.py of the current
+# folder. The long ones start first, so that the run does not end by waiting for them.
 function(keyspan_pytests group)
+  cmake_parse_arguments(group "" CORES LONG ${ARGN})
   file(GLOB suites CONFIGURE_DEPENDS test_*.py)
   foreach(suite ${suites})
     string(REGEX REPLACE ".*/test_(.*)\\.py" "${group}.\\1" name ${suite})
-    keyspan_test(${name} CORES 4 COMMAND ${PYTEST} ${suite})
+    keyspan_test(${name} CORES ${group_CORES} COMMAND ${PYTEST} ${suite})
+  endforeach()
+  foreach(name ${group_LONG})
+    set_tests_properties(${group}.${name} PROPERTIES COST 100)
   endforeach()
 endfunction()

@@ -86,6 +86,6 @@ foreach(level O0 O2 Os)
   target_compile_options(other-libc-${level} PRIVATE -${level})
 endforeach()
 
-keyspan_pytests(clients)
+keyspan_pytests(clients CORES 2 LONG signals old_libc keys)
 get_property(suites DIRECTORY PROPERTY TESTS)
 set_tests_properties(${suites} PROPERTIES TIMEOUT 1800)  # traced programs crawl on a slow host

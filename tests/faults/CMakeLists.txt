@@ -1,4 +1,5 @@
-# One ctest test for each test function, so that they run in parallel.
+# One ctest test for each test function, so that they run in parallel. They start first, since tests that need
+# fewer cores would keep passing them.
 file(GLOB files CONFIGURE_DEPENDS *_test.py)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${files})
 foreach(file ${files})
@@ -6,6 +7,7 @@ foreach(file ${files})
   foreach(function ${functions})
     string(REGEX REPLACE "^def test_([a-z0-9_]+).*" "\\1" name "${function}")
     keyspan_test(faults.${name} CORES 4 COMMAND ${PYTEST} ${file}::test_${name})
+    set_tests_properties(faults.${name} PROPERTIES COST 200)
   endforeach()
 endforeach()
 # A machine that cannot make a crowd shows the test as skipped, never as passed.

@@ -1,1 +1,1 @@
-keyspan_pytests(guards)
+keyspan_pytests(guards CORES 2 LONG stalls)

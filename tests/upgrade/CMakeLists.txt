@@ -6,4 +6,4 @@ endforeach()
 keyspan_unit_test(stored_files "ks_agent;ks_disk;ks_council;ks_transport" stored_files_test.cpp)
 target_compile_definitions(stored_files_test PRIVATE STORED_FILES="${CMAKE_CURRENT_BINARY_DIR}")
 
-keyspan_pytests(upgrade)
+keyspan_pytests(upgrade CORES 2)
