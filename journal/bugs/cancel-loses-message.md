@@ -24,7 +24,9 @@ From 2.34, glibc sets its handler inside the first `pthread_cancel`, which is of
 
 **What is left.** glibc acts as it does on Linux if no spare thread can be started, or if a handler of the program's runs on top of the call just then.
 
-**Open for static glibc programs,** which do not use the wrapper. A busy worker lost 17 messages in 30 cancellations, against 26 in 0.5.0 and none on Linux. A sleeping one lost 41 in 100, against 1 in 0.5.0. Dynamic programs now lose none in either case.
-The tracer could keep the signal blocked from a successful call until the thread's next system call. That was not built: a thread whose own cancellation is asynchronous might never make one.
+**Static glibc programs** do not use the wrapper. A busy worker lost 17 messages in 30 cancellations, against 26 in 0.5.0 and none on Linux. A sleeping one lost 41 in 100, against 1 in 0.5.0.
+If the signal comes just as a successful `msgrcv` or `msgsnd` returns, the tracer now leaves it pending until the thread's next system call. We had first rejected that, because a thread whose own cancellation is asynchronous might never make one.
+So the signal also comes after 10 ms, unless the thread has not moved. To the program it is a signal that came a little later. The tests lost no message in three runs each. Another signal at the same instant still lets the cancellation through, as on Linux.
+Clearing glibc's flag for asynchronous cancellation was rejected, since that needs its private layout and would change a program's own choice.
 
 **Tests.** `test_a_cancelled_worker_loses_no_message` in `clients.receivers`, and `test_a_cancelled_call_has_had_no_effect` in `clients.held_calls`, which covers `msgsnd` and first cancellations. 0.5.0 passed the second, and Linux with glibc 2.36 failed it three times of three.

@@ -29,9 +29,10 @@ def test_a_call_is_one_step(cluster, case, linking):
     assert (done.returncode, done.stdout, done.stderr) == (0, "", "")
 
 
-def test_a_cancelled_call_has_had_no_effect(cluster):
+@pytest.mark.parametrize("linking", ["", "-static"])
+def test_a_cancelled_call_has_had_no_effect(cluster, linking):
     """POSIX asks for this. Before 2.41, glibc on Linux sometimes fails it."""
-    done = cluster.run(0, [HELD, "cancel"], check=False, timeout=100)
+    done = cluster.run(0, [f"{HELD}{linking}", "cancel"], check=False, timeout=100)
     assert (done.returncode, done.stdout, done.stderr) == (0, "", "")
 
 

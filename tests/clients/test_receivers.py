@@ -83,7 +83,7 @@ def test_a_handler_that_jumps_loses_no_message(roomy, tmp_path, size):
     assert roomy.run(0, [build(JUMPER, tmp_path), size]).stdout == "0"
 
 
-@pytest.mark.parametrize("linking", ["-pie", pytest.param("-static", marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: cancel-loses-message"))])
+@pytest.mark.parametrize("linking", ["-pie", "-static"])
 def test_a_cancelled_worker_loses_no_message(roomy, tmp_path, linking):
     """Linux is no judge here, since glibc before 2.41 has a short gap of its own."""
     assert roomy.run(0, [build(CANCELLER, tmp_path, linking)]).stdout == "0"

@@ -36,6 +36,10 @@ constexpr uint64_t kDirectionFlag = 0x400;
 constexpr uint64_t kYielded = 0x4B53'5949;
 constexpr int kYieldedShift = 32;
 
+constexpr int kCancelSignal = __SIGRTMIN;
+constexpr uint64_t kCancelBit = uint64_t{1} << (kCancelSignal - 1);
+constexpr Duration kTimeToLeaveLibc = 10ms;
+
 constexpr size_t kLargestVectorState = 16 << 10;
 
 // The top of a stack.
@@ -115,7 +119,8 @@ void Tracee::set_signal_mask(uint64_t mask) const { ptrace(PTRACE_SETSIGMASK, th
 
 bool Tracee::is_stepping() const {
   if (mask_after_sleep_) return true;
-  return !saved_ && (space_->is_stepped() || awaits_entry_ || call_.number >= 0 || transfer_);
+  return !saved_ &&
+         (space_->is_stepped() || awaits_entry_ || call_.number >= 0 || transfer_ || cancel_at_ != kNever);
 }
 
 void Tracee::resume(int signal) const {
@@ -190,6 +195,7 @@ void Tracee::serve(Concern concern) {
 }
 
 void Tracee::on_system_call() {
+  allow_cancellation();
   if (mask_after_sleep_) return end_sleep();
   __ptrace_syscall_info info{};
   ptrace(PTRACE_GET_SYSCALL_INFO, thread_, sizeof(info), &info);
@@ -345,6 +351,8 @@ void Tracee::on_seccomp() {
   set(back);
   space_->set_segment_flag(leaving.r10);
   if (has_result) {
+    if (call_.number == SYS_msgsnd || call_.number == SYS_msgrcv)
+      after_message_call_ = static_cast<long>(leaving.rsi) >= 0 ? back.rip : 0;
     visit_after_ = false;
     call_.number = -1;
   }
@@ -446,6 +454,7 @@ void Tracee::on_group_stop() {
 }
 
 void Tracee::on_interrupt() {
+  allow_cancellation();
   const bool was_stopped = std::exchange(listening_, false);
   if (std::exchange(newborn_, false)) return visit(Visit::Moment::After, 0);
   restart_held_call();
@@ -472,6 +481,8 @@ bool Tracee::pass_signal_back(int signal, Tracee& first) const {
 
 // A traced thread is woken even by a signal that it ignores. A stop's EINTR is Linux's own, and stays.
 int Tracee::on_signal(int signal) {
+  allow_cancellation();  // or a handler's return would block it for good
+  if (signal == kCancelSignal) put_off_cancellation();
   if (std::exchange(has_false_sigpipe_, false) && signal == SIGPIPE) return 0;
   if (const auto original = passed_back_.extract(signal); original && info_of(thread_).si_code == SI_TKILL)
     ptrace(PTRACE_SETSIGINFO, thread_, 0, &original.mapped());
@@ -482,6 +493,19 @@ int Tracee::on_signal(int signal) {
   if (!job_control) resume_transfer();
   if (transfer_ && !warden::is_ignored(thread_, signal)) end_transfer();
   return saved_ ? keep_handler_out(signal) : signal;
+}
+
+// Before 2.41, glibc ends a thread that is cancelled as its call returns, whatever the call has done. So the
+// signal stays pending until the thread's next system call, or until it has had time to leave libc.
+void Tracee::put_off_cancellation() {
+  const user_regs_struct now = registers();
+  if (now.rip != after_message_call_ || static_cast<long>(now.rax) < 0) return;
+  set_signal_mask(signal_mask() | kCancelBit);
+  cancel_at_ = os::SystemClock().now() + kTimeToLeaveLibc;
+}
+
+void Tracee::allow_cancellation() {
+  if (std::exchange(cancel_at_, kNever) != kNever) set_signal_mask(signal_mask() & ~kCancelBit);
 }
 
 // A visit unblocks the signals that have no handler, and another thread may have set one since. The kernel

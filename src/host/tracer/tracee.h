@@ -58,8 +58,8 @@ class Tracee {
 
   void resume(int signal = 0) const;
 
-  // When a call that was started again must be interrupted, for its time-out is over.
-  Time deadline() const { return wait_ ? wait_->deadline : kNever; }
+  // When it must be interrupted: a call that was started again times out, or a cancellation is due.
+  Time deadline() const { return std::min(cancel_at_, wait_ ? wait_->deadline : kNever); }
 
  private:
   // What became of a call that the filter reported, and after which the thread will stop.
@@ -95,6 +95,8 @@ class Tracee {
   void end_transfer();
   void let_stop_interrupt();
   int keep_handler_out(int signal) const;
+  void put_off_cancellation();
+  void allow_cancellation();
   uint64_t signal_mask() const;
   void set_signal_mask(uint64_t mask) const;
   user_regs_struct registers() const;
@@ -139,6 +141,8 @@ class Tracee {
   bool has_false_sigpipe_ = false;            // from such a call
   std::map<int, siginfo_t> passed_back_;      // as they were first sent
   bool took_signal_ = false;                  // in its last call
+  uint64_t after_message_call_ = 0;           // where its last msgsnd or msgrcv returned, if that succeeded
+  Time cancel_at_ = kNever;                   // while a cancellation is put off
 };
 
 }  // namespace keyspan::tracer
