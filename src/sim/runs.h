@@ -25,6 +25,7 @@ std::vector<Scenario> hearing_scenarios();
 std::vector<Scenario> hop_scenarios();
 std::vector<Scenario> lease_scenarios();
 std::vector<Scenario> page_scenarios();
+std::vector<Scenario> page_hop_scenarios();
 std::vector<Scenario> semaphore_scenarios();
 std::vector<Scenario> sleeper_scenarios();
 std::vector<Scenario> sweep_scenarios();

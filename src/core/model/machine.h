@@ -50,6 +50,9 @@ class Step {
   // itself then waits for the next one, or for a failover, so the preview must be enough to act on.
   virtual void notify_early(const Origin& to, Bytes notice) { notify(to, std::move(notice)); }
 
+  // Like notify_early, but the notice itself does not wait, so its preview may be ignored.
+  virtual void notify_twice(const Origin& to, Bytes notice) { notify(to, std::move(notice)); }
+
   // Like notify, for the answer to a command that came by ShardPort::deposit. It then arrives a hop sooner,
   // through on_preview, and perhaps again through on_notice. After a failover the command may take effect at
   // an earlier point, out of its session's order, and then once more in order. So use this only if the answer

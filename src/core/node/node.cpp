@@ -41,6 +41,7 @@ Node::Node(const Options& options, const Clock& clock, Network& network, council
       cache_(options.settings, clock, memory, options.cache) {
   shards_.admission().on_refusal = std::bind_front(&council::Participant::refuse_copy, &council_);
   shards_.steering().on_wish = std::bind_front(&council::Participant::ask_for_head, &council_);
+  shards_.page_steering().on_wish = shards_.steering().on_wish;
 }
 
 bool Node::poll() {

@@ -51,6 +51,11 @@ class Replica::Stepper final : public Step {
     hold(*session, std::move(notice));
   }
 
+  void notify_twice(const Origin& to, Bytes notice) override {
+    if (find(to) != nullptr) early.previews.push_back({.shard = shard_, .to = to, .notice = notice});
+    notify(to, std::move(notice));
+  }
+
   void notify_assured(const Origin& to, Bytes notice) override {
     const auto* command = std::get_if<Command>(&entry_.action);
     if (command == nullptr || !command->deposited || to != entry_.origin || early.receipt)
@@ -112,6 +117,14 @@ int64_t Replica::bytes_charged() const {
 Sequence Replica::notices_made(const Origin& to) const {
   const auto found = sessions_.find(to);
   return found == sessions_.end() ? 0 : found->second.acknowledged + found->second.outbox.size();
+}
+
+size_t Replica::notice_bytes(const Origin& to, Sequence after) const {
+  const Session& session = sessions_.at(to);
+  size_t bytes = 0;
+  for (size_t i = after - session.acknowledged; i < session.outbox.size(); ++i)
+    bytes += session.outbox[i].size();
+  return bytes;
 }
 
 Replica::Early Replica::apply(const Entry& entry, const Deliver* deliver) {

@@ -68,6 +68,7 @@ class Replica {
   const Machine& machine() const { return *machine_; }
   const Sessions& sessions() const { return sessions_; }
   Sequence notices_made(const Origin& to) const;
+  size_t notice_bytes(const Origin& to, Sequence after) const;  // of those made since the count was `after`
   Copy copy_header(Epoch epoch) const { return {shard_, epoch, birth_, lost_at_}; }
   void encode_state(Encoder& out) const;
   void decode_state(Decoder& in);

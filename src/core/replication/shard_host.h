@@ -8,6 +8,7 @@
 #include "model/cluster_map.h"
 #include "replication/admission.h"
 #include "replication/copy_queue.h"
+#include "replication/page_steering.h"
 #include "replication/steering.h"
 #include "replication/transfer.h"
 
@@ -48,6 +49,7 @@ class ShardHost {
 
   Admission& admission() { return admission_; }
   Steering& steering() { return steering_; }
+  PageSteering& page_steering() { return page_steering_; }
 
  private:
   struct Shard {
@@ -64,6 +66,7 @@ class ShardHost {
   bool is_early(const Message& message) const;
   Shard* serving(ShardId id, Epoch epoch);
   void submit(Submit submit);
+  void consider(const Invitation& invitation);
   void keep(Entrust entrust);
   void stage(NodeId source, Copy copy);
   void confirm(NodeId target, const Copied& copied);
@@ -93,6 +96,7 @@ class ShardHost {
   Steering steering_{self_, map_, clock_, post_, [this](ShardId id) {
                        return shards_[id].replica ? shards_[id].replica->bytes_charged() : INT64_MAX;
                      }};
+  PageSteering page_steering_{self_, map_, clock_, post_, [this](ShardId id) { return bytes_of(id); }};
   CopyQueue copies_;
   std::map<ShardId, OutgoingCopy> outgoing_;  // until every target has confirmed it
   ShardId advanced_last_ = 0;

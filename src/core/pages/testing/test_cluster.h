@@ -229,8 +229,13 @@ class TestCluster : public Clock {
 
   struct Output : Step {
     void notify(const Origin& to, Bytes notice) override { notices.emplace_back(to, std::move(notice)); }
+    void notify_twice(const Origin& to, Bytes notice) override {
+      previews.emplace_back(to, notice);
+      notify(to, std::move(notice));
+    }
     void charge(Uid, int64_t bytes) override { charged += bytes; }
     std::vector<std::pair<Origin, Bytes>> notices;
+    std::vector<std::pair<Origin, Bytes>> previews;
     int64_t charged = 0;
   };
 
@@ -275,6 +280,12 @@ class TestCluster : public Clock {
     ASSERT_TRUE(head.notices == tail.notices);
     ASSERT_EQ(head.charged, tail.charged);
     charged += head.charged;
+    for (const auto& [to, notice] : head.previews) {
+      at(now_ + delay(), [this, id, to, notice] {
+        Node& node = nodes[to.node - 1];
+        if (node.admitted && node.origin == to) node.cache.on_preview(id, notice);
+      });
+    }
     for (const auto& [to, notice] : head.notices) {
       in_order(to, id, false, notice.size(), [this, id, to, notice] {
         Node& node = nodes[to.node - 1];

@@ -55,6 +55,15 @@ void Saver::on_recall(Holding& holding, const Recall& recall) {
   pay(holding, now);
 }
 
+// What cannot go at once is left to the recall itself, since a request might count on the copy by then.
+void Saver::on_previewed_recall(Holding& holding, const Recall& recall) {
+  const ExtentId id = holding.id;
+  if (pending_recalls_.contains(id)) return;
+  on_recall(holding, recall);
+  if (const auto left = pending_recalls_.extract(id))
+    stats_.pages_recalled -= ((left.mapped().save & recall.save) | left.mapped().drop).count();
+}
+
 void Saver::pay(Holding& holding, Time now) {
   PendingRecall& pending_recall = pending_recalls_.at(holding.id);
   DwellTimes::Verdict verdict;

@@ -21,6 +21,7 @@ class Saver {
   // A request for the holding has been answered.
   void on_answer(const Holding& holding, const PageSet& pages);
   void on_recall(Holding& holding, const Recall& recall);
+  void on_previewed_recall(Holding& holding, const Recall& recall);
 
   // Queues the holding's write rights to be given back, and its copies too if its segment is detached.
   void flush(const Holding& holding) { flush(holding, holding.writable); }
