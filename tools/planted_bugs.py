@@ -126,7 +126,8 @@ BUGS = {
         "if (is_long(holding, first, end)) kept", "if (first < end) kept"
     ),
     "no-save-before-release": Bug(
-        "if (!awaits_all && awaited.empty()) return Saving::None;", "return Saving::None;"
+        "saving = parts.releaser.release(call, ending.lock, std::move(saved));",
+        "parts.releaser.release(call, ending.lock, [] {});",
     ),
 }
 

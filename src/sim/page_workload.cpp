@@ -1,14 +1,16 @@
 // Workers load and store words of one segment. Every load gives the latest store, or SIGBUS. SIGBUS needs a
-// cause: a node that was expelled while it was writing, and has not come back with its memory. With strict
-// saves it must have tried to write that very page since its last release, or been bound to, unless the page
-// held no data. Without, it must have tried at some time, or taken the page's lock, unless the page held no
-// other node's data, or was passing from writer to writer.
+// cause: a node that was expelled while it was writing, and has not come back with its memory. In a strict
+// segment it must have tried to write that very page since its last release, or been bound to, unless the
+// page held no data. In a lazy one, it must have tried at some time, or taken the page's lock, unless the
+// page held no other node's data, or was passing from writer to writer. Writers may use a segment of the
+// other kind too.
 
 #include <cstring>
 #include <map>
 #include <ranges>
 
 #include "base/probe.h"
+#include "model/lazy_segments.h"
 #include "pages/testing/test_executions.h"
 #include "sim/crash_rehearsal.h"
 #include "sim/workload.h"
@@ -23,6 +25,7 @@ using pages::PageIndex;
 
 constexpr std::array<size_t, 4> kOffsets{0, 1000, 2504, kPageSize - 8};
 constexpr int32_t kCounterOffset = 8;
+constexpr PageIndex kOtherPages = 4;
 constexpr Duration kSavedAfter = 1s;  // of calm: covers 200 ms of quiet and a slow network
 constexpr Duration kSweepEvery = 100ms;
 
@@ -33,24 +36,40 @@ class PageWorkload final : public Workload {
         writing_seats_(random_.between(1, seats())),
         page_count_(random_.one_of({1, 3, 8, 40, 700})),
         hammering_(random_.one_of({0, 10, 60})),
-        iterating_(random_.one_of({0, 20})) {
+        iterating_(random_.one_of({0, 20})),
+        asked_saves_(random_.one_of({0, 0, 0, 0, kAskStrictSaves, kAskLazySaves})),
+        lazy_(asked_saves_ == 0 ? !cluster.blueprint().settings.pages.strict_saves
+                                : asked_saves_ == kAskLazySaves),
+        mixing_(random_.one_of({0, 0, 50})) {
     sim_.every(kSweepEvery, [this] { sweep(); });
   }
 
   Task set_up(Process& process) override {
-    const sysv::Result segment =
-        co_await process.call(get(sysv::Kind::Segment, IPC_PRIVATE, page_count_ * kPageSize, kCreate));
+    const sysv::Result segment = co_await process.call(
+        get(sysv::Kind::Segment, IPC_PRIVATE, page_count_ * kPageSize, kCreate | asked_saves_));
     const sysv::Result set = co_await process.call(get(sysv::Kind::Set, IPC_PRIVATE, 2, kCreate));
     sim_.require(segment.value >= 0 && set.value >= 0, "pages: cannot create the objects");
     id_ = static_cast<int32_t>(segment.value);
     set_ = static_cast<int32_t>(set.value);
+    if (mixing_ == 0) co_return;
+    const sysv::Result other =
+        co_await process.call(get(sysv::Kind::Segment, IPC_PRIVATE, kOtherPages * kPageSize,
+                                  kCreate | (lazy_ ? kAskStrictSaves : kAskLazySaves)));
+    sim_.require(other.value >= 0, "pages: cannot create the other segment");
+    other_id_ = static_cast<int32_t>(other.value);
   }
 
   Task work(Process& process, int seat) override {
     if (random_.percent(10)) co_await use_scratch(process);
     const sysv::Result attached = co_await process.call(attach(id_));
     if (attached.value < 0) co_return unexpected(process, "pages: shmat", attached);
+    sim_.require(is_lazy(attached.segment.id) == lazy_, "pages: the segment is not of the kind asked for");
     const bool writes = seat < writing_seats_;
+    if (writes && mixing_ != 0) {
+      const sysv::Result other = co_await process.call(attach(other_id_));
+      if (other.value < 0) co_return unexpected(process, "pages: shmat", other);
+      writers_[&process].other = other.segment;
+    }
     while (carries_on()) {
       co_await think(process);
       const Access access = writes && random_.percent(50) ? Access::Write : Access::Read;
@@ -102,6 +121,7 @@ class PageWorkload final : public Workload {
     PagesAtRisk at_risk;
     std::map<PageIndex, Instant> pages;  // written, or tried, since they were last safe; and when last
     std::set<PageIndex> ever;
+    std::optional<SegmentInfo> other;
     Instant last_write{};
     bool trying = false;
     bool returned = false;  // its node has handed its pages back
@@ -227,7 +247,7 @@ class PageWorkload final : public Workload {
 
   // Real crashes are too rare to meet most mistakes, so one is rehearsed wherever a mistake would show.
   void check_risk(const Programs& programs, const SegmentInfo& segment) const {
-    if (!cluster_.map().settings.pages.strict_saves || has_lost_shards()) return;
+    if (lazy_ || has_lost_shards()) return;
     const Origin origin{programs.incarnation(), programs.agent().id()};
     for (const PageIndex page : rehearse_crash(cluster_, origin, segment)) {
       const auto is_writing = [&](const auto& entry) {
@@ -250,7 +270,7 @@ class PageWorkload final : public Workload {
       const Incarnation incarnation = other->programs().incarnation();
       if (writer.returned || cluster_.map().standing({incarnation, node}) != Standing::Expelled) continue;
       was_touched |= writer.pages.contains(page);
-      if (cluster_.map().settings.pages.strict_saves) {
+      if (!lazy_) {
         has_cause |= writer.pages.contains(page) || !holds_data(page);
         continue;
       }
@@ -268,18 +288,20 @@ class PageWorkload final : public Workload {
     if (!was_touched) KS_PROBE("sim: a page was lost that its writer had not asked for");
   }
 
-  // A releasing call. What the process wrote before it is then safe, or with strict saves, what its node did.
+  // A releasing call. What the process wrote before it is then safe, or in a strict segment, what its node
+  // did.
   Task publish(Process& process, SegmentInfo segment, sysv::Request request) {
     Writer& writer = writers_[&process];
+    if (writer.other && random_.percent(mixing_))
+      co_await process.touch(*writer.other, random_.below(kOtherPages), Access::Write);
     writer.bound.release();
     const Instant began = sim_.now();
     const sysv::Result result = co_await process.call(std::move(request));
     if (result.value != 0) co_return unexpected(process, "pages: a releasing semop", result);
-    const PagePolicy& policy = cluster_.map().settings.pages;
     writer.at_risk.clear();
     writer.pages.clear();
     for (auto& [other, neighbour] : writers_) {
-      if (policy.strict_saves && &other->programs() == &process.programs())
+      if (!lazy_ && &other->programs() == &process.programs())
         std::erase_if(neighbour.pages, [&](const auto& entry) { return entry.second < began; });
     }
     check_risk(process.programs(), segment);
@@ -343,6 +365,10 @@ class PageWorkload final : public Workload {
   const PageIndex page_count_;
   const int hammering_;  // percent
   const int iterating_;
+  const int asked_saves_;
+  const bool lazy_;
+  const int mixing_;  // percent of releases that follow a write to the other segment
+  int32_t other_id_ = 0;
   int32_t id_ = 0;
   int32_t set_ = 0;
   uint64_t stores_ = 0;

@@ -4,13 +4,9 @@
 
 namespace keyspan {
 
-// Which pages a crash may lose. By default: those that the dead node's programs wrote since its last release,
-// those that their code was bound to write, and those that never held data. The other choice lets one node's
-// crash lose data that others rely on, so a cluster has one policy.
 struct PagePolicy {
-  // Every release saves its key space's pages, and no guess takes the right to write a page that holds data.
-  // Without it a release saves its own process's pages but for private runs, and nodes take write rights from
-  // habit, which makes stencils tens of times faster. Turn it off for jobs that restart from a checkpoint
+  // For segments whose creator does not choose: see lazy_segments.h. Lazy saves make stencils several times
+  // faster, but a crash can then lose released pages. Turn it off only if most jobs restart from a checkpoint
   // after any crash. See journal/bugs/released-pages.md.
   bool strict_saves = true;
 

@@ -5,6 +5,7 @@
 #include <compare>
 #include <vector>
 
+#include "model/lazy_segments.h"
 #include "model/settings.h"
 #include "pages/memory.h"
 #include "pages/page_set.h"

@@ -25,7 +25,8 @@ inline ShardId shard_of_id(const Settings& settings, int32_t id) {
   return slot_of(id) % settings.object_shards;
 }
 
-// The page layer's id of a segment: 10 bits of its home shard, 20 of that shard's birth and 34 of count.
+// The page layer's id of a segment: 10 bits of its home shard, 20 of that shard's birth, kLazySegment, and
+// 33 of count.
 inline uint64_t storage_id(ShardId shard, Epoch birth, uint64_t count) {
   return uint64_t{shard} << 54 | uint64_t{birth % (1U << 20)} << 34 | count;
 }

@@ -16,6 +16,7 @@
 #include "cli/enter/enter.h"
 #include "cli/files.h"
 #include "cli/target.h"
+#include "model/lazy_segments.h"
 #include "sysv/keyspaces/space.h"
 
 namespace keyspan::cli {
@@ -122,6 +123,16 @@ void set_action(CLI::App& command, std::function<void()> action) {
   });
 }
 
+void add_saves_option(CLI::App& command) {
+  const auto choose = [](const std::string& saves) { setenv(kSavesVariable, saves.c_str(), 1); };
+  command
+      .add_option_function<std::string>(
+          "--saves", choose,
+          "For the segments that the job creates: lazy is faster, but a crash can lose released pages")
+      ->envname(kSavesVariable)
+      ->check(CLI::IsMember({"strict", "lazy"}));
+}
+
 }  // namespace
 
 CLI::Validator space_name() {
@@ -152,6 +163,7 @@ void add_run(CLI::App& keyspan, const Words& after_dashes) {
       "run", "Run a program on a node: keyspan run [OPTIONS] -- PROGRAM [ARGUMENT...]");
   target->add_options(*command);
   add_space_option(*command);
+  add_saves_option(*command);
   set_action(*command, [target, after_dashes] { run_on_node(*target, after_dashes); });
 }
 

@@ -18,9 +18,7 @@ constexpr size_t kMostOnlyRead = 64;
 
 class Directory final : public Machine {
  public:
-  explicit Directory(const Birth& birth) : shard_(birth.shard), policy_(birth.settings.pages) {
-    state_.lost_at = birth.lost_at;
-  }
+  explicit Directory(const Birth& birth) : shard_(birth.shard) { state_.lost_at = birth.lost_at; }
 
   void apply(const Origin& from, const Bytes& bytes, Step& step) override {
     if (is_retired(from)) return;
@@ -70,7 +68,7 @@ class Directory final : public Machine {
   }
 
   ExtentRecord::StepContext context_of(const ExtentId& extent, Step& step) {
-    return {extent, step, state_.last_grant, state_.heat, policy_};
+    return {extent, step, state_.last_grant, state_.heat};
   }
 
   // Ends a change to a record, and returns the one after it.
@@ -313,7 +311,6 @@ class Directory final : public Machine {
   }
 
   const ShardId shard_;
-  const PagePolicy policy_;
   State state_;
 };
 

@@ -25,8 +25,8 @@ PageSet History::written_by_others(NodeId node) const {
   return pages;
 }
 
-PageSet History::safe_to_guess(const PagePolicy& policy, NodeId node, const Lock& lock) const {
-  if (policy.strict_saves) return PageSet::all() - written();
+PageSet History::safe_to_guess(SegmentId segment, NodeId node, const Lock& lock) const {
+  if (!is_lazy(segment)) return PageSet::all() - written();
   PageSet pages = PageSet::all() - written_by_others(node);
   for (const auto& [guard, guarded] : locks_) {
     if (guard.overlaps(lock)) pages |= guarded;

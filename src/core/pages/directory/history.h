@@ -2,7 +2,6 @@
 
 #include <absl/container/btree_map.h>
 
-#include "model/page_policy.h"
 #include "pages/protocol.h"
 
 namespace keyspan::pages {
@@ -13,9 +12,9 @@ class History {
  public:
   PageSet written() const;
 
-  // Pages that hold nobody's data. Without strict saves, also those that hold this node's, or that were last
+  // Pages that hold nobody's data. In a lazy segment, also those that hold this node's, or that were last
   // written under `lock`.
-  PageSet safe_to_guess(const PagePolicy& policy, NodeId node, const Lock& lock) const;
+  PageSet safe_to_guess(SegmentId segment, NodeId node, const Lock& lock) const;
 
   // The rest of each run that passes whole from writer to writer, as a pool's buffers do, from where a thread
   // has `faulted` to write it. A run's first page may be shared with what lies before it, and names nothing.

@@ -19,6 +19,14 @@ Footprint Footprint::written() const {
   return writes;
 }
 
+Footprint Footprint::in_lazy_segments() const {
+  Footprint lazy;
+  for (const auto& entry : parts_) {
+    if (is_lazy(entry.first.segment)) lazy.parts_.insert(lazy.parts_.end(), entry);
+  }
+  return lazy;
+}
+
 uint64_t Footprint::run_length(SegmentId segment, PageIndex first, Access access) const {
   for (PageIndex page = first;;) {
     const unsigned end = in(ExtentId::of(segment, page)).with(access).run_end(place_of(page));

@@ -27,6 +27,7 @@ class Footprint {
   }
 
   Footprint written() const;
+  Footprint in_lazy_segments() const;
 
   // How many pages in a row, from `first` on, are used with `access`.
   uint64_t run_length(SegmentId segment, PageIndex first, Access access) const;

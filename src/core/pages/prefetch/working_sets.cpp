@@ -45,7 +45,8 @@ WorkingSets::Entry& WorkingSets::get(uint64_t cue) {
 }
 
 void WorkingSets::train(Entry& entry, Trail::Sample sample) {
-  if (!learns_) return;
+  sample.pages = sample.pages.in_lazy_segments();
+  if (entry.samples == 0 && sample.pages.empty()) return;
   weight_ += std::max(sample.pages.parts().size(), entry.once.parts().size()) - entry.once.parts().size();
   if (entry.samples++ == 0) entry.once = entry.twice = sample.pages;
   Footprint expected = sample.pages & entry.twice;
@@ -72,7 +73,7 @@ void WorkingSets::train_lock(Entry& entry, const Trail& trail) {
   unsigned runs = 0;
   for (const auto& [extent, part] : known.parts()) runs += part.used.runs();
   entry.waits_saved += (runs - entry.waits_saved) / 4;
-  if (entry.guarded.count() < kMostGuarded) entry.guarded |= used;
+  if (entry.guarded.count() < kMostGuarded) entry.guarded |= used.in_lazy_segments();
   train(entry, {.pages = used, .writes_after = trail.sample_since(nullptr).writes_after});
 }
 

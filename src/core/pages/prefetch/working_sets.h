@@ -30,7 +30,8 @@ struct Forecast {
 // - a fault that begins a run, for the rest of the interval;
 // - failing those, the lengths of the thread's last runs at this point of its loop.
 //
-// It follows only writes, and reads of pages that move between nodes. See journal/decisions/working-sets.md.
+// It follows only writes, and reads of pages that move between nodes. Of strict segments it knows only the
+// lengths of runs. See journal/decisions/working-sets.md.
 class WorkingSets {
  public:
   static constexpr unsigned kAges = 3;  // intervals of work that a thread remembers
@@ -47,9 +48,6 @@ class WorkingSets {
     bool locks = false;        // the call takes a known lock
     bool uncontended = false;  // which has been free the last few times
   };
-
-  // Unless it `learns`, it knows only the lengths of runs.
-  explicit WorkingSets(bool learns = true) : learns_(learns) {}
 
   Ending begin_call(const SyncCall& call, Time now);
 
@@ -119,7 +117,6 @@ class WorkingSets {
   static Forecast forecast_of(const Entry& entry);
   static void adopt(Trail& trail, const Entry& entry, const Forecast& forecast);
 
-  bool learns_;
   std::map<uint32_t, Thread> threads_;
 
   // Two generations: when the newer is full, what was not used in its time is forgotten.

@@ -100,7 +100,8 @@ class TestCluster : public Clock {
   }
 
   SegmentId add_segment(uint64_t pages, MapVersion born = 1, KeySpaceId space = 0) {
-    segments.push_back({segments.size() + 1, pages * kPageSize, born, 0, space});
+    const SegmentId kind = settings.pages.strict_saves ? 0 : kLazySegment;
+    segments.push_back({kind | (segments.size() + 1), pages * kPageSize, born, 0, space});
     for (Node& node : nodes) node.cache.attach(segments.back());
     return segments.back().id;
   }

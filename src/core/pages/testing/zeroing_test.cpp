@@ -41,8 +41,7 @@ TEST(Zeroing, ARemoteExecWaitsForASummonedPage) {
   } step;
   GrantNumber last_grant = 0;
   Heat heat;
-  const PagePolicy policy;
-  const ExtentRecord::StepContext context{{1, 0}, step, last_grant, heat, policy};
+  const ExtentRecord::StepContext context{{1, 0}, step, last_grant, heat};
   const Origin remover{1, 1};
   ExtentRecord record;
   record.clear(remover, 7, PageSet::of(0));

@@ -23,7 +23,7 @@ bool PrivateRuns::is_long(const Holding& holding, unsigned first, unsigned end) 
 }
 
 PageSet PrivateRuns::keep(Holding& holding, const PageSet& pages, unsigned times, Time now) {
-  if (policy_.strict_saves) return {};
+  if (!is_lazy(holding.id.segment)) return {};
   // A page that is still written takes the finished ones back with it. The quiet watch then sorts them out.
   if (now < sharing_.patience_ended_at(holding.id) + 3 * options_.quiet) return {};
   const PageSet rewritten = sharing_.rewritten(holding.id, pages, times);

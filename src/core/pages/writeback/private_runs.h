@@ -11,7 +11,7 @@ namespace keyspan::pages {
 
 // Large runs of pages that this node keeps rewriting, and no other node uses. They stay writable: saving them
 // would hold the program to the network's speed, and a crash would most likely find them unsaved all the
-// same. With strict saves there are none.
+// same. Only lazy segments have them.
 //
 // To learn when the rewriting stops, one page of each extent is protected, another each time. Checksums of
 // all would cost a pass over memory, and would miss a write that changes nothing. Those of a few only tell
@@ -20,9 +20,8 @@ class PrivateRuns {
  public:
   static constexpr unsigned kShortest = 16;
 
-  PrivateRuns(const PagePolicy& policy, const CacheOptions& options, Memory& memory, Holdings& holdings,
-              Sharing& sharing)
-      : policy_(policy), options_(options), memory_(memory), holdings_(holdings), sharing_(sharing) {}
+  PrivateRuns(const CacheOptions& options, Memory& memory, Holdings& holdings, Sharing& sharing)
+      : options_(options), memory_(memory), holdings_(holdings), sharing_(sharing) {}
 
   // Returns those of the open `pages` that are private, having been written `times` before, and keeps them.
   PageSet keep(Holding& holding, const PageSet& pages, unsigned times, Time now);
@@ -58,7 +57,6 @@ class PrivateRuns {
   unsigned choose_probe(const Holding& holding, Watched& watched);
   Duration period(const Watched& watched) const;
 
-  const PagePolicy& policy_;
   const CacheOptions& options_;
   Memory& memory_;
   Holdings& holdings_;

@@ -10,7 +10,14 @@ constexpr size_t kMostDisowned = 256;  // extents
 
 }  // namespace
 
+std::function<void()> after_both(std::function<void()> done) {
+  return [done = std::move(done), called = std::make_shared<bool>()] {
+    if (std::exchange(*called, true)) done();
+  };
+}
+
 void Releaser::on_writable(const Fault& fault, const ExtentId& extent, const PageSet& pages) {
+  if (!is_lazy(extent.segment) && !KS_PLANTED_BUG("narrow-release")) return;
   processes_[fault.process].written.add(extent, pages, Access::Write);
   process_of_[fault.thread] = fault.process;
 }
@@ -55,8 +62,6 @@ void Releaser::forget_saved(Outbox::Marks& marks) const {
 }
 
 void Releaser::flush_space(KeySpaceId space) {
-  disowned_.clear();
-  processes_.clear();
   requests_.forget_proofs();  // one may name pages that its thread has since written under another's right
   saver_.flush_space(space);
 }
@@ -67,18 +72,19 @@ bool Releaser::has_many_disowned(KeySpaceId space) {
     disowned_.clear();
     many_disowned_ = outbox_.mark();
   }
-  return many_disowned_ && !outbox_.is_space_saved(space, *many_disowned_);
+  return many_disowned_ && !outbox_.is_space_saved(lazy_part(space), *many_disowned_);
 }
 
 void Releaser::release(KeySpaceId space, std::function<void()> done) {
-  if (policy_.strict_saves) flush_space(space);
-  if (policy_.strict_saves || has_many_disowned(space))
-    return outbox_.when_space_saved(space, std::move(done));
-  outbox_.when_saved(outbox_.unsaved_in(space, disowned_), std::move(done));
+  const std::function<void()> half_done = after_both(std::move(done));
+  flush_space(space);
+  outbox_.when_space_saved(space, half_done);
+  if (has_many_disowned(space)) return outbox_.when_space_saved(lazy_part(space), half_done);
+  outbox_.when_saved(outbox_.unsaved_in(lazy_part(space), disowned_), half_done);
 }
 
 void Releaser::flush_caller(const SyncCall& call, const Lock& lock, Outbox::Marks& awaited) {
-  give_back_unused(call.thread, awaited);
+  give_back_unused(requests_.take_writes_asked(call.thread).in_lazy_segments(), awaited);
   const auto host = process_of_.find(call.thread);
   for (const uint32_t id : {call.process, host == process_of_.end() ? call.process : host->second}) {
     const auto process = processes_.find(id);
@@ -91,23 +97,27 @@ void Releaser::flush_caller(const SyncCall& call, const Lock& lock, Outbox::Mark
   forget_saved(awaited);
 }
 
+Saving Releaser::release_strict(const SyncCall& call, std::function<void()> done) {
+  if (!KS_PLANTED_BUG("narrow-release")) flush_space(call.space);
+  if (outbox_.is_space_saved(call.space, outbox_.present_ticket()) || KS_PLANTED_BUG("hasty-release"))
+    return Saving::None;
+  outbox_.when_space_saved(call.space, std::move(done));
+  return Saving::First;
+}
+
 Saving Releaser::release(const SyncCall& call, const Lock& lock, std::function<void()> done) {
-  if (policy_.strict_saves && KS_PLANTED_BUG("narrow-release")) {
-    release_writes(processes_[call.process], lock);
-  } else if (policy_.strict_saves) {
-    flush_space(call.space);
-  }
-  if (KS_PLANTED_BUG("hasty-release")) return Saving::None;
-  const bool awaits_all = policy_.strict_saves ? !outbox_.is_space_saved(call.space, outbox_.present_ticket())
-                                               : has_many_disowned(call.space);
-  Outbox::Marks awaited = outbox_.unsaved_in(call.space, disowned_);
-  if (!policy_.strict_saves) flush_caller(call, lock, awaited);
-  if (!awaits_all && awaited.empty()) return Saving::None;
-  awaits_all ? outbox_.when_space_saved(call.space, std::move(done))
-             : outbox_.when_saved(awaited, std::move(done));
+  const bool awaits_all = has_many_disowned(call.space);
+  Outbox::Marks awaited = outbox_.unsaved_in(lazy_part(call.space), disowned_);
+  flush_caller(call, lock, awaited);
+  if (!awaits_all && awaited.empty()) return release_strict(call, std::move(done));
+
+  const std::function<void()> half_done = after_both(std::move(done));
+  awaits_all ? outbox_.when_space_saved(lazy_part(call.space), half_done)
+             : outbox_.when_saved(awaited, half_done);
+  if (release_strict(call, half_done) != Saving::None) return Saving::First;
+  half_done();
   // A crash would give this lock back too, so nobody can tell that the call overtook the process's pages.
-  const bool unlocks = !policy_.strict_saves && lock != Lock() && call.undone;
-  return unlocks ? Saving::Alongside : Saving::First;
+  return lock != Lock() && call.undone ? Saving::Alongside : Saving::First;
 }
 
 void Releaser::start_saving(uint32_t id, const Footprint& needed) {
@@ -119,10 +129,11 @@ void Releaser::start_saving(uint32_t id, const Footprint& needed) {
   process->second.written = staying.written();
 }
 
-void Releaser::give_back_unused(uint32_t thread) { give_back_unused(thread, disowned_); }
+void Releaser::give_back_unused(uint32_t thread) {
+  give_back_unused(requests_.take_writes_asked(thread), disowned_);
+}
 
-void Releaser::give_back_unused(uint32_t thread, Outbox::Marks& unsaved) {
-  const Footprint asked = requests_.take_writes_asked(thread);
+void Releaser::give_back_unused(const Footprint& asked, Outbox::Marks& unsaved) {
   for (const auto& [extent, part] : asked.parts()) {
     const Holding* holding = holdings_.find(extent);
     if (holding == nullptr) continue;
@@ -131,7 +142,7 @@ void Releaser::give_back_unused(uint32_t thread, Outbox::Marks& unsaved) {
     if (unused.none()) continue;
     saver_.withdraw(*holding, unused);
     saver_.let_go(*holding, unused & sharing_.foreign(extent));
-    unsaved[extent] = outbox_.mark();
+    if (is_lazy(extent.segment)) unsaved[extent] = outbox_.mark();
   }
 }
 

@@ -8,15 +8,17 @@
 
 namespace keyspan::pages {
 
-// What is given back when a process synchronizes. With strict saves that is every write right of its key
-// space. Otherwise it is the pages that the process has written, except private runs, and the rights that it
-// has not used. Either way, so are the copies that another node is about to need.
+// Runs `done` the second time that it, or any copy of it, is called.
+std::function<void()> after_both(std::function<void()> done);
+
+// What is given back when a process synchronizes. In strict segments that is every write right of its key
+// space. In lazy ones it is the pages that the process has written, except private runs, and the rights that
+// it has not used. In both, so are the copies that another node is about to need.
 class Releaser {
  public:
-  Releaser(const PagePolicy& policy, Holdings& holdings, Saver& saver, Outbox& outbox, Requests& requests,
-           Sharing& sharing, WorkingSets& working_sets)
-      : policy_(policy),
-        holdings_(holdings),
+  Releaser(Holdings& holdings, Saver& saver, Outbox& outbox, Requests& requests, Sharing& sharing,
+           WorkingSets& working_sets)
+      : holdings_(holdings),
         saver_(saver),
         outbox_(outbox),
         requests_(requests),
@@ -32,6 +34,9 @@ class Releaser {
 
   // Unless the result is None, `done` runs once the pages are saved. `lock` is what the call gives back.
   Saving release(const SyncCall& call, const Lock& lock, std::function<void()> done);
+
+  // The same for the strict segments alone.
+  Saving release_strict(const SyncCall& call, std::function<void()> done);
 
   // The same for what every release in the space waits for. `done` always runs.
   void release(KeySpaceId space, std::function<void()> done);
@@ -58,6 +63,7 @@ class Releaser {
   void clear();
 
  private:
+  // What a process has done in lazy segments.
   struct Process {
     Footprint written;  // since its last release
     Footprint kept;     // private runs, as of that
@@ -70,10 +76,9 @@ class Releaser {
   void forget_saved(Outbox::Marks& marks) const;
   Footprint flush_writes(Process& process, const Lock& lock);
   void release_writes(Process& process, const Lock& lock);
-  void give_back_unused(uint32_t thread, Outbox::Marks& unsaved);
+  void give_back_unused(const Footprint& asked, Outbox::Marks& unsaved);
   void let_go(const ExtentId& extent, const PageSet& pages);
 
-  const PagePolicy& policy_;
   Holdings& holdings_;
   Saver& saver_;
   Outbox& outbox_;

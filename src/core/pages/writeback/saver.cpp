@@ -15,8 +15,8 @@ constexpr Duration kEvictionRetry = 10ms;
 
 }  // namespace
 
-Saver::Saver(const PagePolicy& policy, const CacheOptions& options, const Clock& clock, Memory& memory,
-             Holdings& holdings, DwellTimes& holds, Outbox& outbox, Sharing& sharing, CacheStats& stats)
+Saver::Saver(const CacheOptions& options, const Clock& clock, Memory& memory, Holdings& holdings,
+             DwellTimes& holds, Outbox& outbox, Sharing& sharing, CacheStats& stats)
     : options_(options),
       clock_(clock),
       holdings_(holdings),
@@ -25,7 +25,7 @@ Saver::Saver(const PagePolicy& policy, const CacheOptions& options, const Clock&
       sharing_(sharing),
       stats_(stats),
       quiet_(options.quiet, memory),
-      private_runs_(policy, options, memory, holdings, sharing) {}
+      private_runs_(options, memory, holdings, sharing) {}
 
 void Saver::on_answer(const Holding& holding, const PageSet& pages) {
   const Time now = clock_.now();

@@ -15,8 +15,8 @@ namespace keyspan::pages {
 // a release, belong to a detached segment, or do not fit. A method that is given a holding may destroy it.
 class Saver {
  public:
-  Saver(const PagePolicy& policy, const CacheOptions& options, const Clock& clock, Memory& memory,
-        Holdings& holdings, DwellTimes& holds, Outbox& outbox, Sharing& sharing, CacheStats& stats);
+  Saver(const CacheOptions& options, const Clock& clock, Memory& memory, Holdings& holdings,
+        DwellTimes& holds, Outbox& outbox, Sharing& sharing, CacheStats& stats);
 
   // A request for the holding has been answered.
   void on_answer(const Holding& holding, const PageSet& pages);

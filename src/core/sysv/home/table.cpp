@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "model/lazy_segments.h"
 #include "sysv/files/device_numbers.h"
 #include "sysv/files/file_keys.h"
 #include "sysv/files/memos.h"
@@ -223,7 +224,10 @@ class Table final : public Machine {
   }
 
   Segment make_segment(const Call& call, const StepContext& context) {
-    const uint64_t id = storage_id(birth_.shard, birth_.epoch, ++segments_made_);
+    const int flags = std::get<Get>(call.request).flags;
+    const bool lazy =
+        birth_.settings.pages.strict_saves ? (flags & kAskLazySaves) != 0 : (flags & kAskStrictSaves) == 0;
+    const uint64_t id = storage_id(birth_.shard, birth_.epoch, ++segments_made_) | (lazy ? kLazySegment : 0);
     const Credentials& creator = call.subject.credentials;
     return Segment({id, size_asked(call), context.step.map_version, creator.uid, creator.space},
                    call.subject.pid);

@@ -5,9 +5,11 @@
 #include <cstdarg>
 #include <utility>
 
+#include "model/lazy_segments.h"
 #include "shim/files/ftok.h"
 #include "shim/ipc/exchange.h"
 #include "shim/ipc/lock_limit.h"
+#include "shim/runtime/agent.h"
 #include "shim/runtime/own_memory.h"
 #include "shim/signals/cancellation.h"
 #include "sysv/named_semaphore.h"
@@ -54,8 +56,19 @@ long cancellable_call(long number, Arguments... arguments) {
   return to_libc(point.leave(exchange_call(exchange, call, CancellationPoint::is_cancelled)));
 }
 
+// Replaces Keyspan's own flags, which Linux ignores, by the job's choice of saves.
+long segment_flags(key_t key, long given) {
+  const long flags = given & ~(sysv::kNamedSemaphore | kAskStrictSaves | kAskLazySaves);
+  const char* chosen = key == IPC_PRIVATE || (flags & IPC_CREAT) != 0 ? getenv(kSavesVariable) : nullptr;
+  const std::string_view saves = chosen != nullptr ? chosen : "";
+  if (saves == "strict") return flags | kAskStrictSaves;
+  if (saves == "lazy") return flags | kAskLazySaves;
+  if (!saves.empty()) die("KEYSPAN_SAVES must be strict or lazy");
+  return flags;
+}
+
 long get(SystemCall call, const Visit* visit) {
-  if (call.number == SYS_shmget) call.arguments[2] &= ~sysv::kNamedSemaphore;  // Linux ignores that flag
+  if (call.number == SYS_shmget) call.arguments[2] = segment_flags(call.arguments[0], call.arguments[2]);
   review_key(call.arguments[0]);
   Exchange exchange(Need::Essential, intent_of(call), visit);
   const long id = exchange_call(exchange, call);
