@@ -86,8 +86,7 @@ Task send_and_receive(Simulation& sim, Process& process, int32_t queue) {
   sim.require(sent.value == 0 && text_of(received) == text, "crowd: a message went astray");
 }
 
-// The queue holds 64 of these messages, and each keeps its room for five hops, until its receiver has claimed
-// it. If a blocked sender were summoned only then, it would move 10,200 a second.
+// The queue holds 64 of these messages, and each keeps its room for three hops, or five if its sender slept.
 void full_queue_recovers(Simulation& sim) {
   Crowd crowd(sim);
   const auto queue = static_cast<int32_t>(crowd.call(get(sysv::Kind::Queue, IPC_PRIVATE, 0, kCreate)));

@@ -15,7 +15,7 @@ DriftingClock::DriftingClock(Simulation& sim)
     : sim_(sim),
       offset_(sim.random().spread(1ms, 1000h)),
       parts_per_million_(sim.random().between(-kWorstDrift, kWorstDrift)),
-      wall_offset_(kToday + sim.random().between(0s, 2s)) {}
+      wall_offset_(kToday + sim.random().between(0ms, 1ms)) {}
 
 Time DriftingClock::reading(Instant instant) const {
   return Time(offset_ + instant + instant * parts_per_million_ / kMillion);

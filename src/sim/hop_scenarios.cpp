@@ -131,15 +131,13 @@ void lone_locker_takes_two_round_trips(Simulation& sim) {
   });
 }
 
-// Arrivals reach the master in 5 hops, with their summonses, and its post wakes them in 3. Those that come to
-// the gate after it has opened are summoned, which takes 2.
+// Arrivals reach the master in 3 hops, and its post wakes them in 3.
 void barrier_draws_the_head_to_its_master(Simulation& sim) {
   constexpr int kOthers = 47;
   Course s(sim);
   Process& master = s.spawn(9);
   const int32_t set = s.make_away_from({&master}, sysv::Kind::Set, 3);
   std::vector<std::shared_ptr<void>> others;
-  others.reserve(kOthers);
   others.reserve(kOthers);
   for (int i = 0; i < kOthers; ++i) {
     others.push_back(keep_calling(s.spawn(i % 10), [set, call = 0]() mutable {
@@ -148,15 +146,38 @@ void barrier_draws_the_head_to_its_master(Simulation& sim) {
     }));
   }
   int round = 0;
-  s.expect_settled_hops(10, [&] {
+  s.expect_settled_hops(6, [&] {
     s.call(master, operate(set, op(2, -kOthers)));
     s.call(master, operate(set, op(round++ % 2, kOthers)));
   });
   s.expect(s.heads(master, set));
 }
 
+// Two nodes take turns, so each call follows another node's, and meets its adjustments.
+void calls_take_three_hops(Simulation& sim) {
+  Course s(sim);
+  Process &one = s.spawn(8), &other = s.spawn(9);
+  const int32_t set = s.make_away_from({&one, &other}, sysv::Kind::Set);
+  const int32_t queue = s.make_away_from({&one, &other}, sysv::Kind::Queue);
+  const std::vector<sysv::Request> calls = {set_value(set, 0, 2),
+                                            operate(set, op(0, -2)),
+                                            operate(set, op(0, 0)),
+                                            operate(set, op(0, 1)),
+                                            send(queue, 1, "one"),
+                                            send(queue, 2, "two"),
+                                            receive(queue, 2),
+                                            receive(queue, 0),
+                                            receive(queue, 0, IPC_NOWAIT),
+                                            control(sysv::Kind::Queue, queue, IPC_STAT)};
+  for (int round = 0; round < 3; ++round) {  // the first ones open paths
+    for (size_t i = 0; i < calls.size(); ++i) {
+      const int64_t hops = s.hops_of([&] { s.call(i % 2 == 0 ? one : other, calls[i]); });
+      sim.require(round < 2 || hops == 3, "{} took {} hops", describe(calls[i]), hops);
+    }
+  }
+}
+
 // Waker to head, head to sleeper, sleeper to the whole chain, and back. A lock needs no claim first.
-// A waker that never sleeps itself is summoned every other time.
 void hand_over_takes_four_hops(Simulation& sim) {
   const auto copies = static_cast<uint8_t>(sim.random().one_of({2, 3}));
   Course s(sim, 64, copies);
@@ -175,7 +196,7 @@ void hand_over_takes_four_hops(Simulation& sim) {
   };
   s.expect(hops(receive(queue, 0), send(queue, 1, "text"), 4).back() == 4);
   const std::vector<int64_t> posts = hops(operate(set, op(0, -1)), operate(set, op(0, 1)), 4);
-  s.expect(std::min(posts[2], posts[3]) == 4 && std::max(posts[2], posts[3]) == 6);
+  s.expect(posts[2] == 4 && posts[3] == 4);
   s.expect(hops(operate(set, op(0, -1, SEM_UNDO)), operate(set, op(0, 1)), 1).back() <= 1 + copies);
 }
 
@@ -330,6 +351,7 @@ std::vector<Scenario> hop_scenarios() {
       {"request-and-reply-take-six-hops", request_and_reply_take_six_hops},
       {"lone-locker-takes-two-round-trips", lone_locker_takes_two_round_trips},
       {"barrier-draws-the-head-to-its-master", barrier_draws_the_head_to_its_master},
+      {"calls-take-three-hops", calls_take_three_hops},
       {"hand-over-takes-four-hops", hand_over_takes_four_hops},
       {"private-objects-start-near-and-end-up-even", private_objects_start_near_and_end_up_even},
       {"crowd-after-set-up-moves-nothing", crowd_after_set_up_moves_nothing},

@@ -165,7 +165,8 @@ void Process::kill() {
 
 void Process::on_death_noticed() {
   if (call_ != 0) programs_.caller().withdraw(call_);
-  programs_.caller().end_undo_list(subject_.undo, pid());
+  if (!std::exchange(is_exiting_, true))
+    programs_.caller().end_undo_list(subject_.undo, pid(), [this] { is_seen_to_end_ = true; });
   for (const auto& [id, segment] : std::exchange(attachments_, {})) programs_.unmap(subject_, id, segment);
 }
 

@@ -52,6 +52,10 @@ class Process final : sysv::Waiter {
   void kill();
 
   bool alive() const { return died_at_ == kEndOfTime; }
+
+  // Whether others can see that it has died. The kernel holds it until its call and its undo are settled.
+  bool is_seen_to_end() const { return is_seen_to_end_; }
+
   bool exited() const { return exited_; }  // by reaching its end
   Instant died_at() const { return died_at_; }
   void reserve_processor() { has_processor_ = true; }
@@ -88,6 +92,8 @@ class Process final : sysv::Waiter {
   sysv::Subject subject_;
   Instant died_at_ = kEndOfTime;
   bool exited_ = false;
+  bool is_exiting_ = false;
+  bool is_seen_to_end_ = false;
   Routine main_;
   std::optional<Task> task_;
   std::string doing_;

@@ -45,6 +45,8 @@ void run_at_random(Simulation& sim) {
            settings.pages.strict_saves ? "strict" : "not strict");
   sim.set_bad_luck(random.percent(75));
   Cluster cluster(sim, plan);
+  for (int machine = 1; machine < plan.machines; machine += 2)
+    cluster.hardware(machine).clock.jump_wall(machine * 250ms);
   cluster.boot(random.spread(1ms, 2s));
 
   Crew crew(cluster);

@@ -125,36 +125,35 @@ class Barrier {
 
 // A call takes 3 hops. So does the waking of a sleeper by a firm offer; with a claim it takes kClaimed.
 constexpr int kClaimed = 4;
-constexpr int kSummons = 2;  // more, for a semop that need not sleep and follows another node's call
 constexpr int kRanks = 48;
 
 void barrier_with_master(Simulation& sim) {
-  Barrier(sim, 8, kRanks).expect_hops(&Barrier::master, 2 * kClaimed + kSummons, 2 * kClaimed + kSummons);
+  Barrier(sim, 8, kRanks).expect_hops(&Barrier::master, 2 * kClaimed, 2 * kClaimed);
 }
 
 // So many claims pass down the chain, to spare the head.
 void large_barrier_with_master(Simulation& sim) {
-  constexpr int kHops = 2 * kClaimed + kSummons + 1;
+  constexpr int kHops = 2 * kClaimed + 1;
   Barrier(sim, 30, 900).expect_hops(&Barrier::master, kHops, kHops);
 }
 
 template <int kMachines, int kCount>
 void barrier_at_zero(Simulation& sim) {
-  Barrier(sim, kMachines, kCount).expect_hops(&Barrier::zero, 3 + kSummons, 6 + kSummons);
+  Barrier(sim, kMachines, kCount).expect_hops(&Barrier::zero, 3, 6);
 }
 
 // Each of the master's posts must survive its crash before the next is made.
 void barrier_with_gates(Simulation& sim) {
-  constexpr int kLastPost = kClaimed + 2 * kSummons + 3 * (kRanks - 2);
+  constexpr int kLastPost = kClaimed + 3 * (kRanks - 2);
   Barrier(sim, 8, kRanks).expect_hops(&Barrier::gates, kLastPost + 3, kLastPost + kClaimed);
 }
 
 void barrier_at_turnstile(Simulation& sim) {
-  Barrier(sim, 8, kRanks).expect_hops(&Barrier::turnstile, 3 + kSummons + kClaimed, 12 + kSummons);
+  Barrier(sim, 8, kRanks).expect_hops(&Barrier::turnstile, 3 + kClaimed, 12);
 }
 
 void barrier_of_neighbours(Simulation& sim) {
-  Barrier(sim, 8, kRanks).expect_hops(&Barrier::neighbours, kClaimed + kSummons, 6 + kSummons);
+  Barrier(sim, 8, kRanks).expect_hops(&Barrier::neighbours, kClaimed, 6);
 }
 
 Task lock_and_unlock(Course& course, Process& process, int rounds, std::vector<Instant>& unlocks) {

@@ -81,7 +81,8 @@ class SemaphoreWorkload final : public Workload {
     // A worker on any node may have seen its predecessor end, and so must see its undo. That says nothing
     // about a third, whose call may still be on its way.
     Badge& badge = badges_[seat];
-    const bool must_be_free = badge.holder != nullptr && !badge.holder->alive() && badge.unanswered == 0;
+    const bool must_be_free =
+        badge.holder != nullptr && badge.holder->is_seen_to_end() && badge.unanswered == 0;
     ++badge.unanswered;
     const sysv::Result result =
         co_await process.call(operate(id_, op(kFirstBadge + seat, -1, SEM_UNDO | IPC_NOWAIT)));

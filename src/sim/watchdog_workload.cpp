@@ -1,5 +1,6 @@
 // Each worker has a set and a queue of its own. It starts a victim on any node, kills it during its one call,
-// and looks at the object at once. That call may have taken effect before the death, but never after.
+// and looks at the object as soon as it sees the death. That call may have taken effect before, but never
+// after.
 
 #include "sim/workload.h"
 
@@ -17,29 +18,34 @@ class WatchdogWorkload final : public Workload {
   Task set_up(Process& /*process*/) override { co_return; }
 
   Task work(Process& process, int /*seat*/) override {
-    const sysv::Result set = co_await process.call(get(sysv::Kind::Set, IPC_PRIVATE, 1, kCreate));
-    if (set.value < 0) co_return unexpected(process, "watchdog: semget", set);
-    const sysv::Result queue = co_await process.call(get(sysv::Kind::Queue, IPC_PRIVATE, 0, kCreate));
-    if (queue.value < 0) co_return unexpected(process, "watchdog: msgget", queue);
-    while (carries_on()) {
-      co_await think(process);
-      const int choice = random_.below(4);
-      if (choice < 2) {
-        co_await watch_change(process, static_cast<int32_t>(set.value));
-      } else if (choice < 3) {
-        co_await watch_sleep(process, static_cast<int32_t>(set.value));
-      } else {
-        co_await watch_send(process, static_cast<int32_t>(queue.value));
-      }
-    }
-    co_await process.call(control(sysv::Kind::Set, static_cast<int32_t>(set.value), IPC_RMID));
-    co_await process.call(control(sysv::Kind::Queue, static_cast<int32_t>(queue.value), IPC_RMID));
+    while (carries_on()) co_await watch_new_objects(process);
   }
 
   Task release(Process& /*process*/) override { co_return; }
   Task audit(Process& /*process*/) override { co_return; }
 
  private:
+  Task watch_new_objects(Process& process) {
+    co_await think(process);
+    const sysv::Result set = co_await process.call(get(sysv::Kind::Set, IPC_PRIVATE, 1, kCreate));
+    if (set.value < 0) co_return unexpected(process, "watchdog: semget", set);
+    const sysv::Result queue = co_await process.call(get(sysv::Kind::Queue, IPC_PRIVATE, 0, kCreate));
+    if (queue.value < 0) co_return unexpected(process, "watchdog: msgget", queue);
+    for (bool ended = true; ended && carries_on();) {
+      co_await think(process);
+      const int choice = random_.below(4);
+      if (choice < 2) {
+        co_await watch_change(process, static_cast<int32_t>(set.value), ended);
+      } else if (choice < 3) {
+        co_await watch_sleep(process, static_cast<int32_t>(set.value), ended);
+      } else {
+        co_await watch_send(process, static_cast<int32_t>(queue.value), ended);
+      }
+    }
+    co_await process.call(control(sysv::Kind::Set, static_cast<int32_t>(set.value), IPC_RMID));
+    co_await process.call(control(sysv::Kind::Queue, static_cast<int32_t>(queue.value), IPC_RMID));
+  }
+
   static Task call_once(Process& process, sysv::Request request) {
     co_await process.call(std::move(request));
   }
@@ -53,10 +59,18 @@ class WatchdogWorkload final : public Workload {
     return &victim;
   }
 
-  Task kill_during(Process& process, sysv::Request request) {
+  // Gives up on a victim whose node or home is out of reach. Its call may then still arrive.
+  Task kill_and_wait(Process& process, Process& victim, bool& seen) {
+    victim.kill();
+    for (Duration pause = 20us; !victim.is_seen_to_end() && pause < 100ms; pause += pause / 4)
+      co_await process.sleep(pause);
+    seen = victim.is_seen_to_end();
+  }
+
+  Task kill_during(Process& process, sysv::Request request, bool& seen) {
     Process* victim = start_victim(request);
     co_await process.sleep(random_.spread(20us, 10ms));
-    if (victim != nullptr) victim->kill();
+    if (victim != nullptr) co_await kill_and_wait(process, *victim, seen);
   }
 
   Task ask(Process& process, sysv::Request request, int64_t& answer) {
@@ -65,13 +79,14 @@ class WatchdogWorkload final : public Workload {
     answer = result.value;
   }
 
-  Task watch_change(Process& process, int32_t set) {
+  Task watch_change(Process& process, int32_t set, bool& ended) {
     int64_t seen = 0;
     co_await ask(process, set_value(set, 0, random_.below(2)), seen);
     sysv::Request change = set_value(set, 0, kVictimsValue);
     const int flags = random_.one_of({0, SEM_UNDO});
     if (random_.percent(80)) change = operate(set, op(0, random_.one_of({-1, 1}), flags));
-    co_await kill_during(process, change);
+    co_await kill_during(process, change, ended);
+    if (!ended) co_return;
 
     if (random_.percent(50)) {
       co_await ask(process, get_value(set, 0), seen);
@@ -87,8 +102,9 @@ class WatchdogWorkload final : public Workload {
                  seen, later);
   }
 
-  Task watch_send(Process& process, int32_t queue) {
-    co_await kill_during(process, send(queue, 1, "late"));
+  Task watch_send(Process& process, int32_t queue, bool& ended) {
+    co_await kill_during(process, send(queue, 1, "late"), ended);
+    if (!ended) co_return;
     int64_t size = 0;
     co_await ask(process, receive(queue, 0, IPC_NOWAIT), size);
     co_await think(process);
@@ -96,7 +112,7 @@ class WatchdogWorkload final : public Workload {
     sim_.require(size == -ENOMSG || gone(), "watchdog: after its thread's death, msgsnd added a message");
   }
 
-  Task watch_sleep(Process& process, int32_t set) {
+  Task watch_sleep(Process& process, int32_t set, bool& ended) {
     int64_t first = 0;
     co_await ask(process, set_value(set, 0, 1), first);
     const bool for_zero = random_.percent(50);
@@ -110,7 +126,8 @@ class WatchdogWorkload final : public Workload {
     co_await ask(process, count, later);
     sim_.require((later <= 1 && (later >= first || !victim->can_act())) || gone(),
                  "watchdog: one sleeper was counted as {}, and then as {}", first, later);
-    victim->kill();
+    co_await kill_and_wait(process, *victim, ended);
+    if (!ended) co_return;
     co_await ask(process, count, later);
     sim_.require(later == 0 || gone(), "watchdog: a dead sleeper was counted");
   }

@@ -9,6 +9,7 @@
 #include "programs/request.h"
 #include "sysv/client/caller.h"
 #include "sysv/home/table.h"
+#include "sysv/testing/stopped_clock.h"
 
 namespace keyspan::fuzz {
 namespace {
@@ -38,7 +39,8 @@ class Node final : ShardPort, sysv::PageHooks, sysv::Waiter, Step {
     }
   }
 
-  sysv::Caller caller{kSettings, kOrigin, *this, *this};
+  const sysv::StoppedClock clock;
+  sysv::Caller caller{kSettings, kOrigin, clock, *this, *this};
 
  private:
   void submit(ShardId, Bytes command) override { commands_.push_back(std::move(command)); }

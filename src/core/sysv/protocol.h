@@ -7,6 +7,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/time.h"
 #include "sysv/call.h"
 #include "sysv/listing/listing.h"
 
@@ -81,14 +82,25 @@ enum class Matter : uint8_t {
 // Invoke::interrupted, for a call whose thread was gone before the call left its node. It does nothing.
 inline constexpr int32_t kAbandoned = -1;
 
+// A program knows when its alarm was due, although the handler waits for the call. So a call that was long on
+// its way takes nothing until its node has looked at the thread again.
+struct Expiry {
+  WallTime sent;  // by the home's clock, as far as the node knows it
+  Duration life{};
+
+  bool has_passed(WallTime now) const { return sent < now - life || sent > now + life; }
+  KS_FIELDS(sent, life)
+};
+
 struct Invoke {
   CallId id = 0;
   Subject subject;
   Request request;
   int32_t interrupted = 0;  // if nonzero, the error that takes the place of sleep
   std::optional<QuotaPermit> permit;
+  std::optional<Expiry> expiry;
 
-  KS_FIELDS(id, subject, request, interrupted, permit)
+  KS_FIELDS(id, subject, request, interrupted, permit, expiry)
 };
 
 // A node's word on a call that may be blocked.
@@ -99,7 +111,6 @@ struct Update {
     Decline,   // the node is frozen, so make no more until Resume
     Resume,    // for all its calls on the object
     Withdraw,  // the thread is dead or stopped
-    Present,   // in answer to a Summons
   };
 
   Kind kind = Kind::Set;
@@ -107,7 +118,7 @@ struct Update {
   CallId call = 0;
   Verb verb = Verb::Interrupt;
   int32_t error = 0;
-  OfferId offer;  // claimed or declined, or the summons
+  OfferId offer;  // claimed or declined
 
   KS_FIELDS(kind, object, call, verb, error, offer)
 };
@@ -242,11 +253,11 @@ struct Offer {
   KS_FIELDS(id, firm, counted, assured)
 };
 
-// Is the call's thread alive and not stopped? Previewed, and answered with Present or Withdraw; see RollCall.
-struct Summons {
-  OfferId id;
+// The call has done nothing, and is to be sent again; see Expiry.
+struct Expired {
+  WallTime now;
 
-  KS_FIELDS(id)
+  KS_FIELDS(now)
 };
 
 // EIDRM, for a sleeper whose node has just said that it sleeps.
@@ -334,7 +345,7 @@ struct Crowded {
 struct Notice {
   using Body =
       std::variant<Done, Offer, NeedPermit, Verdict, Tally, std::vector<ObjectStatus>, Crowded, AskAttachers,
-                   Free, Removed, Question, Caution, Sweep, Remind, std::vector<SpaceRange>, Summons>;
+                   Free, Removed, Question, Caution, Sweep, Remind, std::vector<SpaceRange>, Expired>;
 
   CallId call = 0;
   Body body;

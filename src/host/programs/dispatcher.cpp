@@ -244,6 +244,8 @@ void Dispatcher::forward(Thread& thread, const Frame& frame) {
                      "kept by process");
     return finish(thread, -EINVAL);
   }
+  // The call may have lain unread for long, and what it would take may be younger than its signal.
+  if (thread.call->woken && must_yield_to_handler(thread)) return finish(thread, kHandleFirst);
   thread.subject.undo = thread.process.undo;
   if (frame.op == Op::Shmctl && frame.flags == SHM_LOCK) {
     thread.subject.credentials.may_lock_memory = proc::may_lock_memory(thread.process.host_pid);

@@ -76,6 +76,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   void restart(Thread& thread);
   bool rejoin(Thread& thread, const Ioctl& ioctl);
   size_t digest_of(const Thread& thread) const;
+  bool must_yield_to_handler(Thread& thread);
   void end_interrupted(Thread& thread, bool has_slept);
 
   void give_up_sleep_checks();  // in dispatcher_states.cpp

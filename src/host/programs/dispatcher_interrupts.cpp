@@ -158,15 +158,17 @@ bool Dispatcher::is_running(sysv::CallId call) {
   return found != calls_.end() && found->second->call->ioctl;
 }
 
-// The offer may be younger than a signal, whose handler may jump past the result. A call yields only once, or
-// a stream of signals could keep it from ever taking anything.
 bool Dispatcher::can_claim(sysv::CallId call) {
-  if (!is_running(call)) return false;
-  Thread& thread = *calls_.at(call);
-  if (!may_sleep(thread.call->op) || thread.call->handled) return true;
+  return is_running(call) && !must_yield_to_handler(*calls_.at(call));
+}
+
+// An offer may be younger than a signal, whose handler may jump past the result. A call yields only once, or
+// a stream of signals could keep it from ever taking anything.
+bool Dispatcher::must_yield_to_handler(Thread& thread) {
+  if (!may_sleep(thread.call->op) || thread.call->handled) return false;
   call_file_.catch_up();
   thread.call->yields_to_handler |= thread.call->woken && disturbance_of(thread) == Disturbance::Handler;
-  return !thread.call->yields_to_handler;
+  return thread.call->yields_to_handler;
 }
 
 bool Dispatcher::examine_sleeper(sysv::CallId call, bool last_try) {

@@ -20,6 +20,7 @@
 #include "os/packet.h"
 #include "os/unix_socket.h"
 #include "sysv/home/table.h"
+#include "sysv/testing/stopped_clock.h"
 
 namespace keyspan::programs {
 namespace {
@@ -44,7 +45,8 @@ struct LoneHome final : ShardPort, Step, sysv::PageHooks {
 
   const Settings settings{.object_shards = 1};
   std::unique_ptr<Machine> table = sysv::make_table({.settings = settings});
-  sysv::Caller caller{settings, kSelf, *this, *this};
+  const sysv::StoppedClock clock;
+  sysv::Caller caller{settings, kSelf, clock, *this, *this};
   std::vector<Bytes> commands, notices;
 };
 

@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "base/overloaded.h"
+#include "base/planted_bug.h"
 #include "base/probe.h"
 #include "sysv/address.h"
 #include "sysv/keyspaces/space_sweep.h"
@@ -30,12 +31,14 @@ bool is_inert(const Invoke& invoke) {
 
 }  // namespace
 
-Caller::Caller(const Settings& settings, const Origin& self, ShardPort& port, PageHooks& pages)
+Caller::Caller(const Settings& settings, const Origin& self, const Clock& clock, ShardPort& port,
+               PageHooks& pages)
     : settings_(settings),
       port_(port),
       pages_(pages),
       private_homes_(port, settings.object_shards,
                      shard_of_key(settings, Kind::Set, static_cast<int32_t>(self.incarnation))),
+      expiry_policy_(clock, settings.object_shards),
       gatherer_(port, settings.object_shards) {}
 
 // ---- A call's way out ----
@@ -48,7 +51,6 @@ CallId Caller::call(const Subject& subject, Request request, Waiter& waiter) {
   pending.kind = target.kind;
   pending.object = target.id;
   pending.may_sleep = may_sleep(request);
-  pending.receives = std::holds_alternative<Receive>(request);
   pending.counts_pages = std::holds_alternative<CountResident>(request);
 
   Invoke invoke{id, subject, std::move(request), 0, std::nullopt};
@@ -149,7 +151,12 @@ void Caller::send_home(Invoke invoke) {
     private_homes_.on_removal(home);  // a segment outlives its removal
   invoke.interrupted = pending.withdrawn ? kAbandoned : pending.interrupted;
   if (may_create(invoke.request)) pending.creation = std::make_unique<Creation>(Creation{invoke, home, {}});
-  submit(pending, home, std::move(invoke));
+  if (!pending.expiry) pending.expiry = expiry_policy_.first(home);
+  if (!expires(invoke)) return submit(pending, home, std::move(invoke));
+  invoke.expiry = pending.expiry;
+  Command command = std::move(invoke);
+  submit(pending, home, command);
+  pending.expiring = std::get<Invoke>(std::move(command));
 }
 
 ShardId Caller::home_of(const Invoke& invoke) {
@@ -190,9 +197,9 @@ void Caller::catch_up(CallId call, std::function<void()> done) {
   const CallId id = ++last_id_;
   gatherer_.gather(
       id, Ping{id}, {*pending.shard},
-      [this, call, offer = pending.offer, summons = pending.summons, done = std::move(done)](const auto&) {
+      [this, call, offer = pending.offer, expiries = pending.expiries, done = std::move(done)](const auto&) {
         const auto open = calls_.find(call);
-        if (open == calls_.end() || open->second.offer != offer || open->second.summons != summons)
+        if (open == calls_.end() || open->second.offer != offer || open->second.expiries != expiries)
           return catch_up(call, done);
         open->second.claiming ? open->second.followers.push_back(done) : done();
       });
@@ -250,7 +257,7 @@ void Caller::on_notice(ShardId shard, const Bytes& notice) {
   std::visit(Overloaded{
                  [&](Done& done) { on_done(call, std::move(done)); },
                  [&](Offer& offer) { on_offer(call, offer); },
-                 [&](Summons& summons) { on_summons(call, summons.id); },
+                 [&](Expired& expired) { on_expired(call, expired); },
                  [&](Removed&) { finish(call, {-EIDRM, {}, {}}); },
                  [&](NeedPermit& need) { on_permit_needed(call, std::move(need)); },
                  [&](Verdict& verdict) { on_verdict(call, verdict); },
@@ -260,15 +267,17 @@ void Caller::on_notice(ShardId shard, const Bytes& notice) {
 }
 
 void Caller::on_done(CallId call, Done done) {
-  if (Pending& pending = calls_.at(call); pending.counts_pages && done.segment) {
+  Pending& pending = calls_.at(call);
+  if (pending.expiry && !pending.claiming && pending.interrupted == 0)
+    expiry_policy_.note_answer(*pending.shard, *pending.expiry);
+  if (pending.counts_pages && done.segment) {
     pending.shard.reset();
     return count_resident({*done.segment}, [this, call](uint64_t pages) {
       finish(call, {static_cast<int64_t>(pages), {}, {}});
     });
   }
   // On Linux a stopped thread is not asleep, so it does not see the removal until it calls again.
-  if (done.value == -EIDRM && !frozen_ && !calls_.at(call).waiter->is_running(call))
-    done.value = -kNeverSlept;
+  if (done.value == -EIDRM && !frozen_ && !pending.waiter->is_running(call)) done.value = -kNeverSlept;
   Result result{done.value, std::move(done.data), done.segment.value_or(SegmentInfo{})};
   result.created = done.created;
   finish(call, std::move(result));
@@ -287,21 +296,20 @@ void Caller::on_offer(CallId call, const Offer& offer) {
   }
 }
 
-// A frozen node answers too, since the call was made before the freeze.
-void Caller::on_summons(CallId call, const OfferId& summons) {
-  if (!calls_.at(call).shard || std::exchange(calls_.at(call).summons, summons) == summons) return;
-  // A creation's withdrawal may have missed it.
-  if (calls_.at(call).withdrawn) return update(call, calls_.at(call), Update::Verb::Withdraw);
-  if (!calls_.at(call).waiter->can_claim(call)) return withdraw(call);
-  const Pending& pending = calls_.at(call);
-  port_.submit(*pending.shard,
-               encode_command(Update{pending.kind, pending.object, call, Update::Verb::Present, 0, summons}));
+// A frozen node sends it again too, since the call was made before the freeze.
+void Caller::on_expired(CallId call, const Expired& expired) {
+  Pending& pending = calls_.at(call);
+  if (pending.withdrawn || !pending.waiter->can_claim(call)) return finish(call, {-kNeverSlept, {}, {}});
+  ++pending.expiries;
+  pending.expiry = expiry_policy_.next(*pending.shard, *pending.expiry, expired);
+  send_home(*std::move(pending.expiring));
 }
 
 // A home trusts that a call's thread lived when the call left its node.
 void Caller::check_after_wait(const Invoke& invoke) {
   const Pending& pending = calls_.at(invoke.id);
-  if (needs_live_thread(invoke) && !pending.withdrawn && !pending.waiter->can_claim(invoke.id))
+  if ((pending.may_sleep || needs_live_thread(invoke)) && !pending.withdrawn &&
+      !pending.waiter->can_claim(invoke.id))
     withdraw(invoke.id);
 }
 
@@ -461,6 +469,7 @@ void Caller::end_undo_list(UndoList list, int32_t pid, std::function<void()> und
   for (const std::function<void()>& give_result : save_queue_.take_results_of(list)) give_result();
   auto found = lists_.find(list);
   if (found == lists_.end() || found->second.end) return undone ? undone() : void();
+  if (KS_PLANTED_BUG("late-call") && undone && found->second.calls > 0) std::exchange(undone, nullptr)();
   if (found->second.calls > 0) leave_harmless_calls(list);
   found->second.end = {++last_id_, list, pid};
   const std::vector<CallId> calls =
@@ -484,20 +493,13 @@ void Caller::end_undo_list(UndoList list, int32_t pid, std::function<void()> und
   for (Invoke& invoke : save_queue_.take_calls_of(list)) send(std::move(invoke));
 }
 
-// The undo need not wait for their homes. A receive that has not claimed never will.
+// The undo need not wait for their homes.
 void Caller::leave_harmless_calls(UndoList list) {
-  const auto is_harmless = [&](const Pending& pending) {
-    return pending.list == list &&
-           (pending.inert || (pending.receives && pending.shard && !pending.claiming));
-  };
+  const auto is_harmless = [&](const Pending& pending) { return pending.list == list && pending.inert; };
   for (const CallId call : calls_where(is_harmless)) {
     withdraw(call);
-    Pending& pending = calls_.at(call);
-    pending.list.reset();
+    calls_.at(call).list.reset();
     --lists_.at(list).calls;
-    if (pending.inert) continue;
-    pending.end = ++last_id_;
-    ends_.open_count(pending.end, *pending.shard);
   }
 }
 

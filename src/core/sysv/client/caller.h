@@ -11,6 +11,7 @@
 #include "sysv/address.h"
 #include "sysv/call.h"
 #include "sysv/client/end_barrier.h"
+#include "sysv/client/expiry_policy.h"
 #include "sysv/client/get_coalescer.h"
 #include "sysv/client/private_homes.h"
 #include "sysv/client/save_queue.h"
@@ -78,7 +79,7 @@ class PageHooks {
 // One incarnation's side of System V: takes its programs' calls to their homes and sees them through.
 class Caller final : public ShardClient {
  public:
-  Caller(const Settings& settings, const Origin& self, ShardPort& port, PageHooks& pages);
+  Caller(const Settings& settings, const Origin& self, const Clock& clock, ShardPort& port, PageHooks& pages);
 
   CallId call(const Subject& subject, Request request, Waiter& waiter);
 
@@ -163,10 +164,11 @@ class Caller final : public ShardClient {
     int interrupted = 0;
     OfferId offer;                   // the last one answered
     bool assured = false;            // that offer is
-    OfferId summons;                 // the last one answered
+    std::optional<Expiry> expiry;    // also times the calls that carry none
+    std::optional<Invoke> expiring;  // as last sent, if it does
+    uint32_t expiries = 0;
     std::optional<uint32_t> thread;  // if the page layer follows the call
     bool may_sleep = false;
-    bool receives = false;
     bool inert = false;  // a read or a look-up
     bool withdrawn = false;
     bool claiming = false;                         // a claim will end it, unless an earlier offer lapses
@@ -196,7 +198,7 @@ class Caller final : public ShardClient {
 
   void on_done(CallId call, Done done);
   void on_offer(CallId call, const Offer& offer);
-  void on_summons(CallId call, const OfferId& summons);
+  void on_expired(CallId call, const Expired& expired);
   void check_after_wait(const Invoke& invoke);
   bool claim(CallId call);  // its last offer; false if it is withdrawn instead
   void on_question(ShardId shard, const Question& question);
@@ -219,6 +221,7 @@ class Caller final : public ShardClient {
   Lookout* lookout_ = nullptr;
   CallId last_id_ = 0;  // also numbers gatherings, ends and what waits for them
   PrivateHomes private_homes_;
+  ExpiryPolicy expiry_policy_;
   bool frozen_ = false;
   absl::flat_hash_map<CallId, Pending> calls_;
   absl::flat_hash_map<UndoList, ListUse> lists_;

@@ -26,10 +26,6 @@ void Inquiry::check_invariants(const StepContext& context) const {
   }
 }
 
-bool RollCall::is_stalled(absl::FunctionRef<bool(const Call&)> is_held_up, const StepContext& context) const {
-  return RollCall(*this).release(is_held_up, context).has_value();
-}
-
 template <class Object>
 void ObjectTable<Object>::check_invariants(const StepContext& context) const {
   absl::btree_set<std::pair<Origin, CallId>> waiting;
@@ -38,8 +34,6 @@ void ObjectTable<Object>::check_invariants(const StepContext& context) const {
   };
   inquiry_.check_invariants(context);
   inquiry_.visit_calls(waits_in_one_place);
-  vacancies_.visit_calls(context, waits_in_one_place);
-  KS_CHECK(!vacancies_.is_stalled([&](const Call& call) { return standstill_.would_hold(call); }, context));
 
   for (const auto& each : entries_) {
     const Entry& entry = each.second;
@@ -50,12 +44,6 @@ void ObjectTable<Object>::check_invariants(const StepContext& context) const {
       KS_CHECK(registries_.at(header.space).id_of(header.key) == header.id);
     entry.object.check_invariants(context);
     if constexpr (!kIsSegment) entry.object.visit_calls(waits_in_one_place);
-
-    const auto is_held_up = [&](const Call& call) {
-      return entry.awaits_room(call) || standstill_.would_hold(call);
-    };
-    KS_CHECK(!entry.roll_call.is_stalled(is_held_up, context));
-    entry.roll_call.visit_calls(context, waits_in_one_place);
 
     size_t place = 0;
     for (const Task& task : entry.backlog) {

@@ -4,7 +4,6 @@
 #include <list>
 
 #include "sysv/home/inquiry.h"
-#include "sysv/home/roll_call.h"
 #include "sysv/objects/semaphore_set.h"
 #include "sysv/rules.h"
 
@@ -36,18 +35,6 @@ struct ObjectEntry {
 
   bool holds_up(const Call& call, const StepContext& context) {
     if constexpr (kIsSet) return object.holds_up(call, context);
-    return false;
-  }
-
-  Bearing bearing_of(const Call& call, const StepContext& context) const {
-    if (std::holds_alternative<Control>(call.request))
-      return needs_live_thread(call) ? Bearing::Govern : Bearing::Look;
-    if constexpr (Object::kKind != Kind::Segment) return object.bearing_of(call, context);
-    return std::holds_alternative<Attach>(call.request) ? Bearing::Change : Bearing::None;
-  }
-
-  bool awaits_room(const Call& call) const {
-    if constexpr (Object::kKind == Kind::Queue) return object.awaits_room(call);
     return false;
   }
 
@@ -105,10 +92,9 @@ struct ObjectEntry {
   std::list<Task> backlog;  // empty unless some node's word is awaited
   uint32_t undos_waiting = 0;
   RunOrder order;
-  RollCall roll_call;
   bool removed = false;  // only within a step
 
-  KS_FIELDS(object, charged, lists_charged, backlog, undos_waiting, order, roll_call)
+  KS_FIELDS(object, charged, lists_charged, backlog, undos_waiting, order)
 };
 
 }  // namespace keyspan::sysv

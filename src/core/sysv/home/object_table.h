@@ -40,18 +40,15 @@ class ObjectTable {
 
   void call(Call call, const StepContext& context) {
     call.entered = call.arrived = inquiry_.stamp();
-    if (const auto known = present_at_.find(call.from); known != present_at_.end())
-      call.alive_at = known->second;
     if (std::holds_alternative<Get>(call.request)) return get(std::move(call), context);
     Entry* entry = find(call);
-    if (entry == nullptr) return miss(std::move(call), context);
+    if (entry == nullptr) return context.reply(call, -EINVAL);
     ++entry->object.header.calls;
     admit(*entry, std::move(call), context);
   }
 
   void update(const Origin& from, const Update& update, const StepContext& context) {
     if (update.verb == Update::Verb::Withdraw && standstill_.withdraw(from, update.call, context)) return;
-    if (update_creation(from, update, context)) return;
     const bool ends = update.verb == Update::Verb::Interrupt || update.verb == Update::Verb::Withdraw;
     if (Call* held = ends ? inquiry_.find(from, update.call) : nullptr) {
       if (inquiry_.end_early(*held, update, context)) inquiry_.erase(*held);
@@ -59,18 +56,6 @@ class ObjectTable {
     }
     Entry* entry = find(update.object, false);
     if (entry == nullptr) return;
-    if (update.verb == Update::Verb::Present) {
-      present_at_[from] = std::max(present_at_[from], entry->roll_call.on_present(from, update));
-      return call_roll(update.object, context);
-    }
-    if constexpr (!kIsSegment) {
-      if (update.verb == Update::Verb::Claim)
-        present_at_[from] = std::max(present_at_[from], entry->object.arrival_before(from, update));
-    }
-    if (ends && entry->roll_call.end_early(from, update, inquiry_, context)) {
-      drain(*entry, context);
-      return call_roll(update.object, context);
-    }
     if (ends) {
       const auto task = std::ranges::find_if(entry->backlog, [&](const Task& waiting) {
         const auto* call = std::get_if<Call>(&waiting);
@@ -90,12 +75,10 @@ class ObjectTable {
       }
       if (update.verb == Update::Verb::Withdraw) {
         const Ticket arrived = inquiry_.stamp();
-        entry->roll_call.note(Bearing::Look, from, arrived);  // its EINTR shows that it was still blocked
         ask_after(*entry, entry->object.note_withdrawal(from, update.call, arrived), arrived, context);
       }
     }
-    pass_on(*entry, from, update, context);
-    call_roll(update.object, context);
+    apply(*entry, from, update, context);
   }
 
   // Confirmed at once, even if a set must put it off: no later call can pass it there.
@@ -123,7 +106,6 @@ class ObjectTable {
       return go_on(standstill_.on_survey(from, survey, context), context);
     }
     if (Registry* registry = survey.recalls ? registry_of(survey.space) : nullptr) registry->recall_quota();
-    if (!survey.recalls) note_listing(from);
     Demand demand;
     if constexpr (kIsSegment) {
       for (const auto& [id, entry] : entries_) {
@@ -140,7 +122,6 @@ class ObjectTable {
     std::vector<Call> rivals;
     for (auto& [space, registry] : registries_)
       std::ranges::move(registry.set_standing(origin, standing), std::back_inserter(rivals));
-    if (expelled) vacancies_.expel(origin);
     for_each([&](Entry& entry) {
       if constexpr (kIsSegment) {
         if (expelled) entry.object.drop_mappings(origin, context);
@@ -153,13 +134,9 @@ class ObjectTable {
       if constexpr (kIsSet) {
         if (expelled) entry.enqueue(stamped({origin, std::nullopt, 0}));
       }
-      if (expelled) entry.roll_call.expel(origin);
       drain(entry, context);
     });
-    if (expelled) {
-      inquiry_.expel(origin);
-      present_at_.erase(origin);
-    }
+    if (expelled) inquiry_.expel(origin);
     for (Call& rival : rivals) get(std::move(rival), context);
     resume(context);
     go_on(standstill_.set_standing(origin, standing), context);
@@ -197,18 +174,6 @@ class ObjectTable {
     }
   }
 
-  bool stops_listings(const StepContext& context) const {
-    return vacancies_.stops_listings(context) || std::ranges::any_of(entries_, [&](const auto& each) {
-             return each.second.roll_call.stops_listings(context);
-           });
-  }
-
-  void note_listing(const Origin& from) {
-    const Ticket arrived = inquiry_.stamp();
-    vacancies_.note(Bearing::List, from, arrived);
-    for (auto& [id, entry] : entries_) entry.roll_call.note(Bearing::List, from, arrived);
-  }
-
   void list(Lister& lister) const {
     for (const auto& [id, entry] : entries_) {
       if (lister.is_crowded()) return;
@@ -221,7 +186,7 @@ class ObjectTable {
 
   void check_invariants(const StepContext& context) const;
 
-  KS_FIELDS(registries_, slots_, entries_, inquiry_, postponed_, present_at_, standstill_, vacancies_)
+  KS_FIELDS(registries_, slots_, entries_, inquiry_, postponed_, standstill_)
 
  private:
   static constexpr bool kIsSet = Object::kKind == Kind::Set;
@@ -274,51 +239,8 @@ class ObjectTable {
     Registry* registry = registry_of(call.subject.credentials.space);
     if (registry == nullptr) return context.reply(call, -EIDRM);
     if (standstill_.hold(call)) return;
-    const std::optional<int32_t> id = registry->id_of(std::get<Get>(call.request).key);
-    const bool creates = needs_live_thread(call) && !(call.permit && call.permit->error != 0);
-    const Bearing bearing = id ? Bearing::Pass : creates ? Bearing::Govern : Bearing::Look;
-    RollCall& line = id ? entries_.at(*id).roll_call : vacancies_;
-    if (line.hold_call(call, bearing, inquiry_.stamp(), context)) return;
-    line.note(bearing, call.from, call.arrived);
     for (Call& rival : registry->get(std::move(call), objects(context), context))
       get(std::move(rival), context);
-  }
-
-  // A late creation could take the id or the slot that it finds empty, so it is a look-up too.
-  void miss(Call&& call, const StepContext& context) {
-    const Bearing bearing = call.subject.tid == 0 ? Bearing::None : Bearing::Look;  // an agent's own
-    if (vacancies_.hold_call(call, bearing, inquiry_.stamp(), context)) return;
-    vacancies_.note(bearing, call.from, call.arrived);
-    context.reply(call, -EINVAL);
-  }
-
-  // False if it is about no call in the line of vacancies.
-  bool update_creation(const Origin& from, const Update& update, const StepContext& context) {
-    if (update.verb == Update::Verb::Present) {
-      const Ticket stamp = vacancies_.on_present(from, update);
-      if (stamp == 0) return false;
-      present_at_[from] = std::max(present_at_[from], stamp);
-    } else if (update.verb == Update::Verb::Interrupt) {
-      return vacancies_.end_early(from, update, inquiry_, context);
-    } else {
-      std::optional<Call> call =
-          update.verb == Update::Verb::Withdraw ? vacancies_.take(from, update.call) : std::nullopt;
-      if (!call) return false;
-      if (std::holds_alternative<Get>(call->request)) {
-        abandon_creation(*call);
-        get(std::move(*call), context);
-      } else {
-        context.reply(*call, -kNeverSlept);
-      }
-    }
-    call_creators(context);
-    return true;
-  }
-
-  void call_creators(const StepContext& context) {
-    const auto is_held_up = [&](const Call& call) { return standstill_.would_hold(call); };
-    while (std::optional<RollCall::Place> next = vacancies_.release(is_held_up, context))
-      readmit(std::get<Call>(std::move(next->held)), context);
   }
 
   void admit(Entry& entry, Call&& call, const StepContext& context) {
@@ -330,38 +252,6 @@ class ObjectTable {
     }
     if (kIsSet && entry.object.has_offers()) return entry.release_interrupted(context);  // it closed none
     drain(entry, context);
-  }
-
-  // Lets through what need not wait for a summons any longer. That may remove the object.
-  void call_roll(int32_t id, const StepContext& context) {
-    while (Entry* entry = find(id, false)) {
-      // Out of the line it would be overtaken, and summoned again.
-      const auto is_held_up = [&](const Call& call) {
-        return entry->awaits_room(call) || standstill_.would_hold(call);
-      };
-      std::optional<RollCall::Place> next = entry->roll_call.release(is_held_up, context);
-      if (!next) return;
-      if (auto* call = std::get_if<Call>(&next->held)) {
-        readmit(std::move(*call), context);
-      } else {
-        const auto& [from, command, entered] = std::get<Inquiry::HeldCommand>(next->held);
-        const Update& interrupt = std::get<Update>(command);
-        entry->roll_call.note(Bearing::Look, from, entered);
-        // A sender may have been woken meanwhile.
-        if (!entry->roll_call.end_early(from, interrupt, inquiry_, context))
-          apply(*entry, from, interrupt, context);
-      }
-    }
-  }
-
-  // A sleeper that an interrupt ends has seen that nothing came.
-  void pass_on(Entry& entry, const Origin& from, const Update& update, const StepContext& context) {
-    if (update.verb == Update::Verb::Interrupt) {
-      const Ticket stamp = inquiry_.stamp();
-      if (entry.roll_call.hold_interrupt(from, update, stamp, context)) return;
-      entry.roll_call.note(Bearing::Look, from, stamp);
-    }
-    apply(entry, from, update, context);
   }
 
   void apply(Entry& entry, const Origin& from, const Update& update, const StepContext& context) {
@@ -404,13 +294,11 @@ class ObjectTable {
   void readmit(Call&& call, const StepContext& context) {
     if (std::holds_alternative<Get>(call.request)) return get(std::move(call), context);
     Entry* entry = find(call);
-    entry != nullptr ? admit(*entry, std::move(call), context) : miss(std::move(call), context);
+    entry != nullptr ? admit(*entry, std::move(call), context) : context.reply(call, -EINVAL);
   }
 
   void go_on(std::list<Call> held, const StepContext& context) {
     for (Call& waited : held) readmit(std::move(waited), context);
-    call_creators(context);
-    for_each([&](Entry& entry) { call_roll(entry.object.header.id, context); });
   }
 
   void resume(const StepContext& context) {
@@ -425,7 +313,7 @@ class ObjectTable {
         context.tell(from, survey->call, tally(*survey));
       } else if (Entry* entry = find(std::get<Update>(command).object, false)) {
         if (!inquiry_.bar_interrupt(waiting, context))
-          pass_on(*entry, from, std::get<Update>(command), context);
+          apply(*entry, from, std::get<Update>(command), context);
       }
     }
   }
@@ -463,8 +351,6 @@ class ObjectTable {
         const Undo& undo = std::get<Undo>(*task);
         if (!object.commutes(undo) || postpone(entry, undo, context)) return;
         entry.order.note(undo.arrived, true);
-        if (!object.semaphores().adjusted(undo).empty())
-          entry.roll_call.note(Bearing::Change, undo.origin, undo.arrived);
         object.apply_one(undo, context);
         if (object.has_list(undo)) continue;
         --entry.undos_waiting;
@@ -480,9 +366,7 @@ class ObjectTable {
 
   void wake_senders(Entry& entry, const StepContext& context) {
     if constexpr (Object::kKind == Kind::Queue) {
-      if (entry.removed) return;
-      for (Call& sender : entry.object.wake_senders(entry.roll_call, context))
-        entry.roll_call.summon(std::move(sender), Bearing::Fill, inquiry_.stamp(), context);
+      if (!entry.removed) entry.object.wake_senders(context);
     }
   }
 
@@ -497,16 +381,14 @@ class ObjectTable {
     entry.charge(context);
     if (!entry.removed) return;
     for (const Task& task : entry.backlog) {
-      if (const auto* late = std::get_if<Call>(&task)) context.reply(*late, removal_error(*late));
+      if (const auto* late = std::get_if<Call>(&task)) context.reply(*late, -EINVAL);
     }
-    std::vector<Call> gets = entry.roll_call.dismiss(context);
     if (bury_) bury_(object, context);
     if (Registry* registry = registry_of(object.header.space))
       registry->free_slot(slots_.slot(object.header.id),
                           cost_of(Object::kKind, object.size(), object.header.mode));
     slots_.give_back(object.header.id, object.header.space);
     entries_.erase(int32_t{object.header.id});
-    for (Call& call : gets) get(std::move(call), context);
   }
 
   void run(Entry& entry, Call&& call, const StepContext& context) {
@@ -516,22 +398,11 @@ class ObjectTable {
           standstill_.hold_detach(call, entry.object.header.space))
         return;
     }
-    const Bearing bearing = entry.bearing_of(call, context);
-    const Ticket stamp = inquiry_.stamp();
-    if constexpr (!kIsSegment) entry.object.note_arrival(stamp);
-    if constexpr (Object::kKind == Kind::Queue) {
-      if (const bool sends = bearing == Bearing::Add || bearing == Bearing::Fill;
-          sends && entry.roll_call.must_wait(call, bearing, context)) {
-        if (entry.object.would_lose_room(call, entry.roll_call, context)) {
-          entry.roll_call.note(Bearing::Pass, call.from, call.arrived);
-          return entry.object.block(std::move(call), context);
-        }
-        entry.object.note_room(call);
-      }
+    if (call.expiry && call.expiry->has_passed(context.step.wall) && entry.object.would_succeed(call)) {
+      KS_PROBE("sysv: a call expires");
+      return context.tell(call.from, call.id, Expired{context.step.wall});
     }
-    if (entry.roll_call.hold_call(call, bearing, stamp, context)) return;
     if (inquiry_.hold_call(entry.object, entry.order, call, context)) return;
-    entry.roll_call.note(bearing, call.from, call.arrived);
     entry.order.note(call.arrived, !only_reads(call.request));
     if constexpr (kIsSegment) {
       ask_after(entry, entry.object.note_use(call, inquiry_, context), call.arrived, context);
@@ -547,13 +418,8 @@ class ObjectTable {
         return answer_stat(entry.object, call, stat_by_slot(*control), context);
       }
       const bool unlinks = is_named && control->command == kUnlinkSemaphore && (mode & SHM_DEST) == 0;
-      if (control->command == IPC_SET || control->command == IPC_RMID || unlinks) {
-        const int error = administer(entry, *control, call.subject.credentials, context);
-        // It stands behind no creation, so it must not count if it can be repeated.
-        if (entry.removed || (entry.object.header.mode & ~mode & SHM_DEST) != 0)
-          vacancies_.note(Bearing::Look, call.from, call.arrived);
-        return context.reply(call, -error);
-      }
+      if (control->command == IPC_SET || control->command == IPC_RMID || unlinks)
+        return context.reply(call, -administer(entry, *control, call.subject.credentials, context));
     }
     entry.object.run(std::move(call), context);
     entry.charge(context);
@@ -592,7 +458,6 @@ class ObjectTable {
   // threads.
   absl::btree_map<Origin, Ticket> present_at_;
   Standstill standstill_;
-  RollCall vacancies_;  // for all the keys, ids and slots that have no object
 };
 
 }  // namespace keyspan::sysv

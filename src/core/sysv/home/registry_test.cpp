@@ -317,8 +317,9 @@ TEST(Registry, CreationsPassACountThatWaitsForAShardThatIsCutOff) {
     creator = &create();
   }
   // Its answer stays on the way, while the counter's commands pass.
-  const auto late = c.node(1).notices.extract(c.node(1).notices.begin());
   c.node(1).silent = false;
+  while (c.node(1).notices.empty()) ASSERT_TRUE(c.deliver());
+  const auto late = c.node(1).notices.extract(c.node(1).notices.begin());
   for (int interval = 0; interval < 10; ++interval) {
     c.settle();
     ASSERT_FALSE(creator->result);

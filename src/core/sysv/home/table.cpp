@@ -22,12 +22,6 @@ QuotaServer make_quota_server(Kind kind, const Birth& birth) {
           birth.lost_at != 0 || birth.shard != kQuotaServerShard};
 }
 
-bool is_listing(const Command& command) {
-  if (const auto* survey = std::get_if<Survey>(&command))
-    return !survey->recalls && survey->hold != Survey::Hold::End;
-  return std::holds_alternative<Inspect>(command);
-}
-
 class Table final : public Machine {
  public:
   explicit Table(const Birth& birth)
@@ -49,12 +43,7 @@ class Table final : public Machine {
     std::optional<Command> decoded = decode_command(command);
     if (!decoded) return;
     const StepContext context{step, birth_.settings.limits, suspects_};
-    if (is_listing(*decoded)) {
-      listings_.emplace_back(from, std::move(*decoded));
-    } else {
-      dispatch(from, *decoded, context);
-    }
-    answer_listings(context);
+    std::visit([&](auto& body) { handle(from, std::move(body), context); }, *decoded);
     assign_jobs(context);
     if (checks_every_step) check_invariants(context);
   }
@@ -74,10 +63,8 @@ class Table final : public Machine {
       frees_.take_back(origin);
       reminders_.take_back(origin);
       std::erase_if(unsure_, [&](const Call& call) { return call.from == origin; });
-      std::erase_if(listings_, [&](const auto& listing) { return listing.first == origin; });
       spaces_.expel(origin);
     }
-    answer_listings(context);
     if (standing != Standing::Expelled || step.keeper != origin) assign_jobs(context);
     if (checks_every_step) check_invariants(context);
   }
@@ -86,7 +73,7 @@ class Table final : public Machine {
   void decode_state(Decoder& in) override { in(*this); }
 
   KS_FIELDS(suspects_, closed_, sets_, queues_, segments_, quota_servers_, segments_made_, spaces_, frees_,
-            reminders_, unsure_, listings_, file_keys_, memos_, device_numbers_)
+            reminders_, unsure_, file_keys_, memos_, device_numbers_)
 
  private:
   template <class Use>
@@ -105,17 +92,6 @@ class Table final : public Machine {
     sets_.check_invariants(context);
     queues_.check_invariants(context);
     segments_.check_invariants(context);
-  }
-
-  void dispatch(const Origin& from, Command& command, const StepContext& context) {
-    std::visit([&](auto& body) { handle(from, std::move(body), context); }, command);
-  }
-
-  void answer_listings(const StepContext& context) {
-    if (listings_.empty() || sets_.stops_listings(context) || queues_.stops_listings(context) ||
-        segments_.stops_listings(context))
-      return;
-    for (auto& [from, command] : std::exchange(listings_, {})) dispatch(from, command, context);
   }
 
   void handle(const Origin& from, Invoke&& invoke, const StepContext& context) {
@@ -178,8 +154,6 @@ class Table final : public Machine {
       if (spaces.first == kDefaultSpace || spaces.first > spaces.last) return;
       close(spaces, context);
     }
-    for (const Kind kind : {Kind::Set, Kind::Queue, Kind::Segment})
-      with_object_table(kind, [&](auto& object_table) { object_table.note_listing(from); });
     Lister lister(inspect.scope, spaces);
     sets_.list(lister);
     queues_.list(lister);
@@ -254,7 +228,6 @@ class Table final : public Machine {
   KeeperJobs<Free> frees_;  // of destroyed segments' pages
   KeeperJobs<Remind> reminders_;
   std::vector<Call> unsure_;  // look-ups in spaces that the reminder may show to be removed
-  std::vector<std::pair<Origin, Command>> listings_;  // see RollCall::stops_listings
 };
 
 }  // namespace

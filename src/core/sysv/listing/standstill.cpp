@@ -32,12 +32,8 @@ std::list<Call> Standstill::set_standing(const Origin& origin, Standing standing
   return release();
 }
 
-bool Standstill::would_hold(const Call& call) const {
-  return is_counted(call) && (may_create(call.request) || removes(call));
-}
-
 bool Standstill::hold(Call& call) {
-  if (!would_hold(call)) return false;
+  if (!is_counted(call) || !(may_create(call.request) || removes(call))) return false;
   held_.push_back(std::move(call));
   return true;
 }

@@ -16,8 +16,6 @@ class Standstill {
   std::list<Call> on_survey(const Origin& from, const Survey& survey, const StepContext& context);
   std::list<Call> set_standing(const Origin& origin, Standing standing);
 
-  bool would_hold(const Call& call) const;
-
   // These two are true if the call must wait, and then take it.
   bool hold(Call& call);
   bool hold_detach(Call& call, KeySpaceId space);

@@ -74,8 +74,13 @@ void MessageQueue::check_invariants(const StepContext& context) const {
   for (const auto& [ticket, message] : messages_) held = held + Load::of(message.text);
   KS_CHECK(held.messages == held_.messages && held.bytes == held_.bytes);
 
+  Load reserved;
+  for (const Ticket sender : woken_)
+    reserved = reserved + Load::of(std::get<Send>(sleepers().at(sender).call.request).text);
+  KS_CHECK(reserved.messages == reserved_.messages && reserved.bytes == reserved_.bytes);
+
   Load offered;
-  absl::btree_set<Ticket> served;
+  absl::btree_set<Ticket> served = woken_;
   absl::btree_set<Ticket> promised;
   for (const Delivery& delivery : deliveries_) {
     KS_CHECK(served.insert(delivery.receiver).second);

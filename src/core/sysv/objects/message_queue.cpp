@@ -14,9 +14,12 @@ constexpr int64_t kBytesPerMessage = 160;  // beside its text
 // An assured message crosses the network twice.
 constexpr size_t kLargestAssured = 1024;
 
+constexpr uint64_t kSleepersShare = 4;  // one part in this many of the room
+
 const Send& send_of(const Call& call) { return std::get<Send>(call.request); }
 const Receive& receive_of(const Call& call) { return std::get<Receive>(call.request); }
 bool is_send(const Call& call) { return std::holds_alternative<Send>(call.request); }
+Load load_of(const Call& send) { return Load::of(send_of(send).text); }
 
 // What a send gives in place of sleep, or 0.
 int impatience(const Call& call) {
@@ -46,26 +49,12 @@ bool MessageQueue::commutes(const Call& call) const {
   if (const auto* receive = std::get_if<Receive>(&call.request)) return (receive->flags & MSG_COPY) == 0;
   if (!is_send(call)) return false;
   if (impatience(call) == 0) return true;  // it can wait for room
-  return !awaits_room(call);
+  const Load after = held_ + load_of(call);
+  return fits(after) || !fits(after - offered_);
 }
 
-bool MessageQueue::awaits_room(const Call& call) const {
-  if (!is_send(call)) return false;
-  const Load after = held_ + Load::of(send_of(call).text);
-  return !fits(after) && fits(after - offered_);
-}
-
-// A receive that waits for the oldest message of its types gets the same one, whatever is sent late.
-Bearing MessageQueue::bearing_of(const Call& call, const StepContext& context) const {
-  if (!permits(header, call.subject.credentials, is_send(call) ? kWrite : kRead)) return Bearing::Look;
-  if (const auto* receive = std::get_if<Receive>(&call.request)) {
-    const bool waits = (receive->flags & IPC_NOWAIT) == 0 && call.interrupted == 0;
-    if (!waits || receive->type < 0) return Bearing::Look;
-    return fits(held_ + Load{1, context.limits.msgmax}) ? Bearing::Pass : Bearing::Vacate;
-  }
-  const Load after = held_ + Load::of(send_of(call).text);
-  if (!fits(after)) return impatience(call) == 0 ? Bearing::Pass : Bearing::Look;
-  return fits(after - offered_ + (ever_offered_ - call.ever_offered)) ? Bearing::Add : Bearing::Fill;
+bool MessageQueue::would_succeed(const Call& call) const {
+  return is_send(call) ? fits(held_ + load_of(call)) : free_.select(receive_of(call)).has_value();
 }
 
 void MessageQueue::run(Call call, const StepContext& context) {
@@ -124,34 +113,36 @@ ObjectStatus MessageQueue::status() const {
   return status;
 }
 
-// It may pass blocked senders, as on Linux.
+// A woken sender may yet be withdrawn, so its room is never the reason why another fails.
 void MessageQueue::send(Call call, const StepContext& context) {
-  if (!call.woken && !context.step.admits(header.cuid)) return context.reply(call, -ENOMEM);
-  const Load load = Load::of(send_of(call).text);
-  if (fits(held_ + load)) {
+  if (!context.step.admits(header.cuid)) return context.reply(call, -ENOMEM);
+  const int error = impatience(call);
+  if (fits(held_ + load_of(call) + (error == 0 ? reserved_ : Load()))) {
     store(call, context);
     return context.reply(call, 0);
   }
-  if (const int error = impatience(call)) return context.reply(call, -int64_t{error});
-  block(std::move(call), context);
+  if (error != 0) return context.reply(call, -int64_t{error});
+  line_up_sender(add_sleeper(std::move(call), context));
 }
 
-void MessageQueue::block(Call call, const StepContext& context) {
-  const size_t size = send_of(call).text.size();
-  const Ticket sender = add_sleeper(std::move(call), context);
-  senders_.insert(sender);
-  sender_sizes_.emplace(size, sender);
-}
-
-// The thread may have died since it called, and the message may have been sent since then. So even one that
-// is there already is only offered.
 void MessageQueue::receive(Call call, const StepContext& context) {
   const Receive& receive = receive_of(call);
-  if ((receive.flags & IPC_NOWAIT) != 0 && !free_.select(receive) && !in_doubt_.select(receive))
-    return context.reply(call, -ENOMSG);
+  if (!in_doubt_.select(receive)) {
+    if (const std::optional<Ticket> message = free_.select(receive)) {
+      const Message& found = messages_.at(*message);
+      if (too_big(found.text, receive)) return context.reply(call, -E2BIG);
+      free_.erase(found.type, *message);
+      auto [size, data] = take(*message, receive, {call.subject.pid, context.now(), next_ticket()});
+      return context.reply(call, size, std::move(data));
+    }
+    if ((receive.flags & IPC_NOWAIT) != 0) return context.reply(call, -ENOMSG);
+  }
+  // An open offer may yet lapse and leave it an older message, so it commits behind that one.
   const Ticket receiver = add_sleeper(std::move(call), context);
-  line_up_receiver(receiver);
+  sleeper(receiver).stage = Stage::Claimed;
+  sleeper(receiver).offer.id.number = receiver;
   match(receiver, context);
+  if (sleeper(receiver).stage == Stage::Claimed) return on_claim(receiver, context);
   end_if_interrupted(receiver, context);
 }
 
@@ -271,7 +262,6 @@ bool MessageQueue::deliver(Ticket receiver, std::optional<Ticket> message, const
     if (delivery.error == 0) {
       free_.erase(offered.type, *message);
       offered_ = offered_ + Load::of(offered.text);
-      ever_offered_ = ever_offered_ + Load::of(offered.text);
     }
   }
   step_out(receiver);
@@ -308,50 +298,57 @@ void MessageQueue::commit(const StepContext& context) {
 
 // ---- Senders ----
 
-Load MessageQueue::load_after(const RollCall& line, const StepContext& context) const {
-  Load load = held_ - offered_;
-  line.visit_calls(context, [&](const Call& call) {
-    if (!is_send(call)) return;
-    if (const Load after = load + Load::of(send_of(call).text); fits(after)) load = after;
-  });
-  return load;
+void MessageQueue::line_up_sender(Ticket sender) {
+  senders_.insert(sender);
+  sender_sizes_.emplace(load_of(sleeper(sender).call).bytes, sender);
 }
 
-bool MessageQueue::would_lose_room(const Call& send, const RollCall& line, const StepContext& context) const {
-  return impatience(send) == 0 && (send.woken || context.step.admits(header.cuid)) &&
-         !fits(load_after(line, context) + Load::of(send_of(send).text));
+void MessageQueue::step_out_sender(Ticket sender) {
+  const Load load = load_of(sleeper(sender).call);
+  senders_.erase(sender);
+  sender_sizes_.erase({load.bytes, sender});
+  if (woken_.erase(sender) > 0) reserved_ = reserved_ - load;
 }
 
-// Offered messages count as gone, so that the senders' summonses overlap the receivers' claims.
-std::vector<Call> MessageQueue::wake_senders(const RollCall& line, const StepContext& context) {
-  std::vector<Call> woken;
-  Load expected = held_ - offered_;
-  const auto has_room = [&] {
-    return !senders_.empty() && fits(expected + Load{1, sender_sizes_.begin()->first});
+void MessageQueue::offer_room(Ticket sender, const StepContext& context) {
+  step_out_sender(sender);
+  woken_.insert(sender);
+  reserved_ = reserved_ + load_of(sleeper(sender).call);
+  make_offer(sleeper(sender), Firmness::Open, context);
+}
+
+void MessageQueue::wake_senders(const StepContext& context) {
+  if (senders_.empty()) return;
+  const auto wake_if_it_fits = [&](Ticket sender, const Load& taken) {
+    if (available(sleeper(sender), context) && fits(taken + load_of(sleeper(sender).call)))
+      offer_room(sender, context);
   };
-  if (!has_room()) return woken;
-  const auto wake = [&](Ticket sender) {
-    woken.push_back(remove_sleeper(sender).call);
-    woken.back().woken = true;
-    note_room(woken.back());
-  };
-  // Those in line may yet be withdrawn, so they must not be the reason why it fails.
-  for (const Ticket ticket : leaving()) {
-    if (senders_.contains(ticket) && available(sleeper(ticket), context) &&
-        fits(expected + Load::of(send_of(sleeper(ticket).call).text)))
-      wake(ticket);
+  for (const Ticket interrupted : leaving()) {
+    if (senders_.contains(interrupted)) wake_if_it_fits(interrupted, held_);
   }
-  expected = load_after(line, context);
+  const auto has_room = [&] {
+    return std::max(reserved_.messages, reserved_.bytes) <= capacity_ / kSleepersShare &&
+           fits(held_ + reserved_ + Load{1, sender_sizes_.begin()->first});
+  };
   for (auto at = senders_.begin(); at != senders_.end() && has_room();) {
     const Ticket sender = *at;
-    const Load load = Load::of(send_of(sleeper(sender).call).text);
-    if (available(sleeper(sender), context) && fits(expected + load)) {
-      expected = expected + load;
-      wake(sender);
-    }
+    wake_if_it_fits(sender, held_ + reserved_);
     at = senders_.upper_bound(sender);
   }
-  return woken;
+}
+
+void MessageQueue::send_again(Ticket sender, const StepContext& context) {
+  Sleeper& woken = sleeper(sender);
+  if (!permits(header, woken.call.subject.credentials, kWrite)) return finish(sender, -EACCES, {}, context);
+  if (fits(held_ + load_of(woken.call))) {
+    store(woken.call, context);
+    return finish(sender, 0, {}, context);
+  }
+  KS_PROBE("sysv: a woken sender finds its room taken");
+  woken.stage = Stage::Asleep;
+  step_out_sender(sender);
+  line_up_sender(sender);
+  end_if_interrupted(sender, context);
 }
 
 // ---- Offers ----
@@ -363,6 +360,7 @@ bool MessageQueue::stands_apart(const Delivery& delivery) const {
 }
 
 void MessageQueue::on_claim(Ticket ticket, const StepContext& context) {
+  if (woken_.contains(ticket)) return send_again(ticket, context);
   const auto own = std::ranges::find(deliveries_, ticket, &Delivery::receiver);
   const int64_t type = own->type;
   if (stands_apart(*own)) commit(own, context);
@@ -377,6 +375,13 @@ void MessageQueue::on_claim(Ticket ticket, const StepContext& context) {
 
 void MessageQueue::on_lapse(const StepContext& context) {
   std::vector<Ticket> cancelled;
+  std::ranges::copy_if(woken_, std::back_inserter(cancelled),
+                       [&](Ticket sender) { return !sleeper(sender).has_offer(); });
+  for (const Ticket sender : cancelled) {
+    step_out_sender(sender);
+    line_up_sender(sender);
+  }
+
   absl::btree_set<int64_t> types;
   Candidates candidates;
   auto lapsed = [&](const Delivery& delivery) { return !sleeper(delivery.receiver).has_offer(); };
@@ -407,13 +412,7 @@ void MessageQueue::on_return(const StepContext& context) {
 }
 
 void MessageQueue::on_leave(Ticket ticket) {
-  const Call& call = sleeper(ticket).call;
-  if (is_send(call)) {
-    senders_.erase(ticket);
-    sender_sizes_.erase({send_of(call).text.size(), ticket});
-  } else {
-    step_out(ticket);
-  }
+  is_send(sleeper(ticket).call) ? step_out_sender(ticket) : step_out(ticket);
 }
 
 }  // namespace keyspan::sysv

@@ -5,18 +5,29 @@
 #include <deque>
 
 #include "base/debris.h"
-#include "sysv/home/roll_call.h"
 #include "sysv/objects/type_index.h"
 #include "sysv/objects/waiting_room.h"
 
 namespace keyspan::sysv {
 
+// Of a message queue.
+struct Load {
+  uint64_t messages = 0;
+  uint64_t bytes = 0;
+
+  static Load of(const Bytes& text) { return {1, text.size()}; }
+  Load operator+(const Load& other) const { return {messages + other.messages, bytes + other.bytes}; }
+  Load operator-(const Load& other) const { return {messages - other.messages, bytes - other.bytes}; }
+  KS_FIELDS(messages, bytes)
+};
+
 // A message queue and its sleepers.
 //
-// Every message that is received is first offered. It keeps its place and its room until the claim commits.
-// Offers to receivers that compete commit in order, and a lapse cancels the later ones. Linux hands nothing
-// to a blocked sender, but wakes it to try again; so a sender that has room is handed back, to be
-// summoned and run anew.
+// A message for a sleeper is first offered. It keeps its place and its room until the claim commits. Offers
+// to receivers that compete commit in order, and a lapse cancels the later ones.
+//
+// Blocked senders are offered room, oldest first. That room lies idle for a round trip, so they get at most a
+// quarter of the queue at a time. New senders pass them into the rest, as on Linux.
 class MessageQueue final : public WaitingRoom {
  public:
   using Description = msqid_ds;
@@ -32,23 +43,12 @@ class MessageQueue final : public WaitingRoom {
   // Whether the call may run though offers are open.
   bool commutes(const Call& call) const;
 
-  Bearing bearing_of(const Call& call, const StepContext& context) const;  // of a send or a receive
-
-  // For a send that is being summoned. Its thread will have been seen after the room that is offered by now.
-  void note_room(Call& call) const { call.ever_offered = ever_offered_; }
+  bool would_succeed(const Call& call) const;  // a send or a receive
 
   void run(Call call, const StepContext& context);
 
-  // Whether it is a send that will fit once the open offers are claimed, but not before.
-  bool awaits_room(const Call& call) const;
-
-  // Whether a send that fits now would have to block once those in line have run.
-  bool would_lose_room(const Call& send, const RollCall& line, const StepContext& context) const;
-  void block(Call call, const StepContext& context);
-
-  // Removes the blocked senders for which there will be room, beside the sends that are in line, and the
-  // interrupted ones for which there is room now.
-  std::vector<Call> wake_senders(const RollCall& line, const StepContext& context);
+  // Offers the room that there is.
+  void wake_senders(const StepContext& context);
 
   void describe(msqid_ds& out) const;
   int reconfigure(const msqid_ds& wanted, const Credentials& who, const StepContext& context);
@@ -59,7 +59,7 @@ class MessageQueue final : public WaitingRoom {
   Header header;
 
   KS_FIELDS(static_cast<WaitingRoom&>(*this), header, capacity_, messages_.contents(), held_, offered_,
-            ever_offered_, free_, in_doubt_, deliveries_, receivers_, reaches_, senders_, sender_sizes_,
+            reserved_, free_, in_doubt_, deliveries_, receivers_, reaches_, senders_, sender_sizes_, woken_,
             last_return_, sent_, received_)
 
  private:
@@ -77,7 +77,7 @@ class MessageQueue final : public WaitingRoom {
     Ticket message = 0;  // 0 with ENOMSG
     int64_t type = 0;
     int32_t error = 0;
-    bool fresh = false;  // made as its receiver called
+    bool fresh = false;  // made as its receiver called, which counts as its claim
 
     KS_FIELDS(number, receiver, message, type, error, fresh)
   };
@@ -101,13 +101,17 @@ class MessageQueue final : public WaitingRoom {
   void on_leave(Ticket ticket) override;
 
   bool fits(const Load& load) const { return load.messages <= capacity_ && load.bytes <= capacity_; }
-  Load load_after(const RollCall& line, const StepContext& context) const;  // if nothing is withdrawn
 
   void send(Call call, const StepContext& context);
   void receive(Call call, const StepContext& context);
   void copy(const Call& call, const StepContext& context) const;
   void store(const Call& call, const StepContext& context);
   std::pair<int64_t, Bytes> take(Ticket message, const Receive& receive, const LastUse& stamp);
+
+  void line_up_sender(Ticket sender);
+  void step_out_sender(Ticket sender);
+  void offer_room(Ticket sender, const StepContext& context);
+  void send_again(Ticket sender, const StepContext& context);
 
   std::pair<int64_t, Ticket> place_of(Ticket receiver);
   void line_up_receiver(Ticket receiver);
@@ -126,15 +130,16 @@ class MessageQueue final : public WaitingRoom {
   Piecemeal<absl::btree_map<Ticket, Message>> messages_;
   Load held_;           // all of messages_
   Load offered_;        // the part of it that is offered
-  Load ever_offered_;   // counts again after a lapse
+  Load reserved_;       // for woken_
   TypeIndex free_;      // messages that are not offered
   TypeIndex in_doubt_;  // deliveries, by their message's type
   std::deque<Delivery> deliveries_;
   absl::btree_set<std::pair<int64_t, Ticket>> receivers_;  // with no offer, by the one type they want, or 0
   absl::btree_set<std::pair<int64_t, Ticket>> reaches_;    // those under 0, by the highest type they may take
-  absl::btree_set<Ticket> senders_;
+  absl::btree_set<Ticket> senders_;                        // with no offer
   absl::btree_set<std::pair<uint64_t, Ticket>> sender_sizes_;
-  Ticket last_return_ = 0;  // no receiver chooses as if it had come earlier
+  absl::btree_set<Ticket> woken_;  // senders with one
+  Ticket last_return_ = 0;         // no receiver chooses as if it had come earlier
   LastUse sent_;
   LastUse received_;
 };

@@ -108,6 +108,15 @@ int SemaphoreSet::refusal(const Call& call) const {
   return permits(header, call.subject.credentials, alters(ops) ? kWrite : kRead) ? 0 : EACCES;
 }
 
+bool SemaphoreSet::would_succeed(const Call& semop) const {
+  if (refusal(semop) != 0) return false;
+  const std::span<const SemOp> ops = ops_of(semop);
+  for (size_t index = 0; index < ops.size(); ++index) {
+    if (blocks(ops[index], value_before(ops, index))) return false;
+  }
+  return true;
+}
+
 void SemaphoreSet::operate(Call call, const StepContext& context) {
   // Linux opens the list before any check, and a list's end sets sem_otime.
   if (std::ranges::any_of(ops_of(call), [](const SemOp& op) { return (op.flags & SEM_UNDO) != 0; })) {

@@ -5,7 +5,6 @@
 #include <deque>
 
 #include "sysv/home/inquiry.h"
-#include "sysv/home/roll_call.h"
 #include "sysv/objects/convoys.h"
 #include "sysv/objects/semaphore_groups.h"
 #include "sysv/objects/semaphores.h"
@@ -62,7 +61,7 @@ class SemaphoreSet final : public WaitingRoom {
   // Whether the call must wait for some node's word, apart from the offers in the logs.
   bool holds_up(const Call& call, const StepContext& context);
 
-  Bearing bearing_of(const Call& call, const StepContext& context) const;  // of a semop
+  bool would_succeed(const Call& semop) const;
 
   // A semop, or a semctl that only sets have.
   void run(Call call, const StepContext& context);

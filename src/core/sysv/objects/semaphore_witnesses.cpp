@@ -15,7 +15,6 @@ namespace {
 
 constexpr Semaphores::Selection kAnySemaphore;
 
-bool blocks(const SemOp& op, int64_t before) { return op.change == 0 ? before != 0 : before + op.change < 0; }
 bool may_wait(const SemOp& op, const Call& call) {
   return (op.flags & IPC_NOWAIT) == 0 && call.interrupted == 0;
 }
@@ -134,24 +133,6 @@ int64_t SemaphoreSet::value_before(std::span<const SemOp> ops, size_t index) con
   for (const SemOp& earlier : ops.first(index))
     value += earlier.number == ops[index].number ? earlier.change : 0;
   return value;
-}
-
-// Even a wait for zero sets the last pid. A sleeper that came after a late post's thread had ended would have
-// found what the undo left of that post, and what other sleepers or semaphores made of it.
-Bearing SemaphoreSet::bearing_of(const Call& call, const StepContext&) const {
-  if (refusal(call) != 0) return Bearing::Look;
-  const std::span<const SemOp> ops = ops_of(call);
-  Bearing bearing = Bearing::Add;
-  for (size_t index = 0; index < ops.size(); ++index) {
-    const SemOp& op = ops[index];
-    const int64_t before = value_before(ops, index);
-    if (blocks(op, before)) return may_wait(op, call) ? Bearing::Sleep : Bearing::Look;
-    if (before + op.change > kMaxSemaphoreValue) return Bearing::Look;
-    const int64_t undone = (op.flags & SEM_UNDO) != 0 ? before + op.change - semaphores_.value(op.number) : 0;
-    const bool lasts = semaphores_.adjustment({call.from, call.subject.undo}, op.number) >= undone;
-    if (op.change <= 0 || !lasts || !has_only_lone_takes(op.number)) bearing = Bearing::Change;
-  }
-  return bearing;
 }
 
 SemaphoreSet::Reliance SemaphoreSet::reliance_of(const Call& call) const {

@@ -13,6 +13,9 @@ namespace keyspan::sysv {
 inline constexpr int32_t kMaxSemaphoreValue = 32767;
 
 inline std::span<const SemOp> ops_of(const Call& call) { return std::get<Operate>(call.request).ops; }
+inline bool blocks(const SemOp& op, int64_t before) {
+  return op.change == 0 ? before != 0 : before + op.change < 0;
+}
 bool alters(std::span<const SemOp> ops);
 bool is_lone_take(std::span<const SemOp> ops);  // that would wait
 

@@ -10,37 +10,20 @@
 
 namespace keyspan::sysv {
 
-// Of a message queue.
-struct Load {
-  uint64_t messages = 0;
-  uint64_t bytes = 0;
-
-  static Load of(const Bytes& text) { return {1, text.size()}; }
-  Load operator+(const Load& other) const { return {messages + other.messages, bytes + other.bytes}; }
-  Load operator-(const Load& other) const { return {messages - other.messages, bytes - other.bytes}; }
-  KS_FIELDS(messages, bytes)
-};
-
 // A call at its home.
 struct Call : Invoke {
   Origin from;
   Ticket arrived = 0;  // see Inquiry
   uint8_t hearings = 0;
-  Ticket entered = 0;   // its first `arrived`
-  Ticket alive_at = 0;  // its thread was seen after this arrival; see RollCall
-  bool woken = false;   // a send that has slept
-  Load ever_offered;    // see MessageQueue::note_room
+  Ticket entered = 0;  // its first `arrived`
 
   // Others have spoilt a hearing of it, so later calls must wait.
   bool has_priority() const { return hearings > 1; }
 
-  KS_FIELDS(static_cast<Invoke&>(*this), from, arrived, hearings, entered, alive_at, woken, ever_offered)
+  KS_FIELDS(static_cast<Invoke&>(*this), from, arrived, hearings, entered)
 };
 
 using CallVisitor = absl::FunctionRef<void(const Call&)>;
-
-// For a call that was still waiting to run when its object was removed.
-inline int64_t removal_error(const Call& call) { return call.woken ? -EIDRM : -EINVAL; }
 
 // What an object may know and do during one step of its table.
 struct StepContext {

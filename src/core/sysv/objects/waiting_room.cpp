@@ -38,7 +38,6 @@ void WaitingRoom::update(const Origin& from, const Update& update, const StepCon
       if (set_back(asked, Stage::Gone)) return on_lapse(context);
       return end_if_interrupted(ticket, context);
     case Update::Verb::Resume:
-    case Update::Verb::Present:
       return;
   }
 }
@@ -71,11 +70,6 @@ void WaitingRoom::resume(const Origin& origin, const StepContext& context) {
 const WaitingRoom::Sleeper* WaitingRoom::find_sleeper(const Origin& from, CallId call) const {
   const auto found = tickets_.find({from, call});
   return found == tickets_.end() ? nullptr : &sleepers_.at(found->second);
-}
-
-Ticket WaitingRoom::arrival_before(const Origin& from, const Update& claim) const {
-  const Sleeper* claimant = find_sleeper(from, claim.call);
-  return claimant != nullptr && claimant->offer.id == claim.offer ? claimant->offered_after : 0;
 }
 
 void WaitingRoom::set_standing(const Origin& origin, Standing standing, const StepContext& context) {
@@ -163,7 +157,6 @@ Ticket WaitingRoom::add_sleeper(Call call, const StepContext& context) {
 void WaitingRoom::make_offer(Sleeper& sleeper, Firmness firmness, const StepContext& context) {
   const bool firm = firmness == Firmness::Firm;
   sleeper.stage = Stage::Offered;
-  sleeper.offered_after = last_arrival_;
   sleeper.offer = {
       {context.step.map_version, next_ticket()}, firm, sleeper.counted, firmness == Firmness::Assured};
   if (firm) return context.tell(sleeper.call.from, sleeper.call.id, sleeper.offer);

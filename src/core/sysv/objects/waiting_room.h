@@ -27,11 +27,7 @@ class WaitingRoom {
   bool has_sleepers() const { return !sleepers_.empty(); }
   void visit_calls(CallVisitor visit) const;
 
-  // Offers from now on follow this arrival. A claim gives back the one that its offer followed, or 0.
-  void note_arrival(Ticket arrived) { last_arrival_ = arrived; }
-  Ticket arrival_before(const Origin& from, const Update& claim) const;
-
-  KS_FIELDS(sleepers_, tickets_, leaving_, last_ticket_, last_arrival_)
+  KS_FIELDS(sleepers_, tickets_, leaving_, last_ticket_)
 
  protected:
   // A paused sleeper's node is frozen. One that is gone has been withdrawn, or its node expelled.
@@ -48,10 +44,9 @@ class WaitingRoom {
     // By GETNCNT or GETZCNT. Until then no call can tell that it has begun, so it may be passed over while
     // its node is frozen or suspected. From then on it may not.
     bool counted = false;
-    Ticket offered_after = 0;  // an arrival
 
     bool has_offer() const { return stage == Stage::Offered || stage == Stage::Claimed; }
-    KS_FIELDS(call, since, stage, offer, counted, offered_after)
+    KS_FIELDS(call, since, stage, offer, counted)
   };
 
   ~WaitingRoom() = default;
@@ -109,7 +104,6 @@ class WaitingRoom {
   absl::btree_map<std::pair<Origin, CallId>, Ticket> tickets_;
   absl::btree_set<Ticket> leaving_;  // interrupted
   Ticket last_ticket_ = 0;
-  Ticket last_arrival_ = 0;
 };
 
 }  // namespace keyspan::sysv

@@ -90,16 +90,14 @@ TEST_F(Handover, OnlyCallsThatCouldTellWaitBehindAnOffer) {
 }
 
 TEST_F(Handover, AReceiveWaitsOnlyForEarlierOffersThatCompeteWithIt) {
-  for (const int64_t type : {1, 2, 2}) send("a", type);
-  const auto offer_to = [&](int node, int64_t type) -> Thread& {
-    Thread& receiver = c.spawn(node);
-    c.begin(receiver, Receive{queue, type, 100, 0});
-    c.deliver();
+  const auto offer_to = [&](int node, int64_t type) {
+    receive(node, type);
     c.node(node).silent = true;
-    return receiver;
+    send("a", type);
   };
-  offer_to(1, 1);
   offer_to(2, 2);
+  offer_to(1, 1);
+  send("a", 2);
   const Thread& last = receive(3, 2);
   EXPECT_EQ(last.value(), kBlocked);
   c.node(2).silent = false;
@@ -111,7 +109,6 @@ TEST_F(Handover, RemovalLetsTheLiveReceiverHaveTheMessage) {
   Thread& stopped = receive(1);
   Thread& live = receive(2);
   Thread& last = receive(3);
-  c.call(0, resize_queue(queue, 100));  // its summons spares the removal one
   stopped.running = false;
   c.node(1).silent = true;
   send("a");

@@ -17,6 +17,7 @@
 #include "sysv/client/caller.h"
 #include "sysv/home/table.h"
 #include "sysv/objects/semaphores.h"
+#include "sysv/testing/stopped_clock.h"
 
 namespace keyspan::sysv {
 
@@ -45,7 +46,7 @@ struct Thread final : Waiter {
 class TestCluster {
  public:
   struct Node final : ShardPort, PageHooks, Lookout {
-    Node(const Settings& settings, Origin self) : origin(self), caller(settings, self, *this, *this) {
+    Node(const Settings& settings, Origin self) : origin(self), caller(settings, self, clock, *this, *this) {
       caller.set_lookout(this);
     }
 
@@ -77,6 +78,7 @@ class TestCluster {
     }
 
     Origin origin;
+    StoppedClock clock;
     Caller caller;
     std::vector<const Thread*> threads;
     std::vector<const Thread*> unnoticed;  // dead
@@ -99,6 +101,7 @@ class TestCluster {
   explicit TestCluster(const Settings& chosen = few_shards(), uint64_t seed = 1)
       : settings(chosen), random(seed) {
     for (uint32_t index = 1; index <= 4; ++index) nodes_.emplace_back(settings, Origin{index, 100 + index});
+    pass(1000s);
     for (ShardId shard = 0; shard < settings.object_shards; ++shard) {
       births_.push_back({shard, settings, 1, 0});
       tables_.push_back(make_table(births_.back()));
@@ -106,6 +109,11 @@ class TestCluster {
   }
 
   Node& node(int index) { return nodes_.at(index); }
+
+  void pass(Duration span) {
+    time_ += span;
+    for (Node& node : nodes_) node.clock.time += span;
+  }
 
   Thread& spawn(int node) {
     Thread& thread = threads_.emplace_back();
@@ -142,6 +150,13 @@ class TestCluster {
   void exit(Thread& thread) {
     vanish(thread);
     node(thread.node).notice_deaths();
+  }
+
+  // The kernel holds the process until `on_seen`.
+  void kill(Thread& thread, std::function<void()> on_seen) {
+    thread.running = false;
+    node(thread.node).caller.withdraw(thread.call);
+    node(thread.node).caller.end_undo_list(thread.subject.undo, thread.subject.pid, std::move(on_seen));
   }
 
   void set_standing(int index, Standing standing) {
@@ -219,7 +234,7 @@ class TestCluster {
     Machine* table = tables_.at(shard).get();
     if (table == nullptr) return;
     Recorder original;
-    original.wall = WallTime(1000s);
+    original.wall = time_;
     original.map_version = 7;
     original.keeper = std::ranges::find(nodes_, false, &Node::expelled)->origin;
     if (check_snapshots) {
@@ -239,6 +254,7 @@ class TestCluster {
       node(to.incarnation - 1).notices[shard].push_back(std::move(notice));
   }
 
+  WallTime time_;
   std::deque<Node> nodes_;
   std::deque<Thread> threads_;
   std::vector<Birth> births_;

@@ -66,17 +66,6 @@ TEST_F(Withdrawal, ASleeperThatWasPassedOverRestarts) {
   EXPECT_EQ(value(), 1);
 }
 
-TEST_F(Withdrawal, AReceiveThatArrivesAfterItsThreadsEndTakesNothing) {
-  for (const int flags : {0, IPC_NOWAIT}) {
-    c.node(1).silent = true;
-    c.vanish(c.call(1, Receive{queue, 0, 9, flags}));
-    c.call(0, Send{queue, 1, Bytes("later"), 0});
-    c.node(1).silent = false;
-    c.settle();
-    ASSERT_EQ(c.call(2, Receive{queue, 0, 9, IPC_NOWAIT}).value(), 5);
-  }
-}
-
 TEST_F(Withdrawal, ASleeperWhoseHandlerIsDueSeesTheRemoval) {
   Thread& sleeper = semop(2, -1);
   sleeper.handler_due = true;
@@ -84,7 +73,7 @@ TEST_F(Withdrawal, ASleeperWhoseHandlerIsDueSeesTheRemoval) {
   EXPECT_EQ(sleeper.value(), -EIDRM);
 }
 
-TEST_F(Withdrawal, ACallCatchesUpWithItsOfferOrSummonsBeforeItsThreadIsKilled) {
+TEST_F(Withdrawal, ACallCatchesUpWithItsOfferOrResultBeforeItsThreadIsKilled) {
   for (const bool sleeps : {true, false}) {
     c.node(2).silent = !sleeps;
     Thread& taker = semop(2, -1);
@@ -98,32 +87,6 @@ TEST_F(Withdrawal, ACallCatchesUpWithItsOfferOrSummonsBeforeItsThreadIsKilled) {
   }
 }
 
-TEST_F(Withdrawal, ADeadReceiverWhoseHomeIsSilentHoldsUpNoUndoUnlessItHasClaimed) {
-  const ShardId home = shard_of_id(c.settings, queue);
-  while (shard_of_id(c.settings, set) == home) set = make(c, Kind::Set, 1);
-  for (const bool claims : {false, true}) {
-    TestCluster::Node& node = c.node(1);
-    Thread& holder = semop(1, +1, SEM_UNDO);
-    c.begin(holder, Receive{queue, 0, 9, 0});
-    c.settle();
-    node.silent = true;
-    c.call(0, Send{queue, 1, Bytes("a"), 0});
-    if (claims) node.caller.on_notice(home, node.notices.extract(home).mapped().front());
-    c.exit(holder);
-    auto cut_off = node.commands.extract(home);
-    node.silent = false;
-    EXPECT_FALSE(node.caller.settled());
-    for (int interval = 0; interval < 3; ++interval) node.caller.age();
-    const Thread& reader = c.call(1, control(Kind::Set, set, GETVAL));
-    EXPECT_EQ(reader.value(), claims ? std::nullopt : std::optional(0));
-
-    node.commands.insert(std::move(cut_off));
-    c.settle();
-    EXPECT_EQ(reader.value(), 0);
-    EXPECT_EQ(c.call(0, Receive{queue, 0, 9, IPC_NOWAIT}).value(), claims ? -ENOMSG : 1);
-  }
-}
-
 TEST_F(Withdrawal, ADeadProcessHoldsUpItsUndoOnlyWithACallThatChangesSomething) {
   const ShardId home = shard_of_id(c.settings, queue);
   while (shard_of_id(c.settings, set) == home) set = make(c, Kind::Set, 1);
@@ -133,6 +96,7 @@ TEST_F(Withdrawal, ADeadProcessHoldsUpItsUndoOnlyWithACallThatChangesSomething) 
                                                        {control(Kind::Queue, 0, MSG_INFO), false},
                                                        {Get{Kind::Queue, key, 0, 0}, false},
                                                        {Get{Kind::Queue, key, 0, IPC_CREAT}, true},
+                                                       {Receive{queue, 0, 9, 0}, true},
                                                        {control(Kind::Queue, queue, IPC_RMID), true}};
   for (const auto& [request, changes] : cases) {
     TestCluster::Node& node = c.node(1);
@@ -178,222 +142,59 @@ TEST_F(Withdrawal, ACallWaitsForNoReceiverThatDiesAfterIt) {
   EXPECT_EQ(bystander.value(), 0);
 }
 
-// Each is on its way when its thread ends, and another node acts on that end first.
-class LateCall : public Withdrawal {
- protected:
-  void overtake(Request late, const std::function<void()>& meanwhile) {
+// Delivers messages only until the death can be seen.
+bool kill_and_see(TestCluster& c, Thread& thread) {
+  const auto is_seen = std::make_shared<bool>();
+  c.kill(thread, [is_seen] { *is_seen = true; });
+  while (!*is_seen && c.deliver()) {
+  }
+  return *is_seen;
+}
+
+// Whoever sees the death finds all that the call will ever do, even if the dead thread's node then falls
+// silent.
+TEST(LateCall, NothingChangesOnceItsProcessIsSeenToEnd) {
+  constexpr int32_t kKey = 77;
+  constexpr int kCalls = 13;
+  for (int run = 0; run < 4 * kCalls; ++run) {
+    TestCluster c(TestCluster::few_shards(), run);
+    const int32_t set = make(c, Kind::Set, 2), queue = make(c, Kind::Queue, 0);
+    c.call(0, Operate{set, {{0, 1, 0}}});
+    c.call(0, Send{queue, 1, Bytes("first"), 0});
+    const auto observe = [&] {
+      std::vector<std::pair<int64_t, Bytes>> seen;
+      for (const Request& look :
+           std::vector<Request>{control(Kind::Set, set, GETALL), control(Kind::Set, set, GETPID),
+                                control(Kind::Set, set, GETPID, 1), control(Kind::Set, set, GETNCNT, 1),
+                                control(Kind::Queue, queue, IPC_STAT), control(Kind::Queue, 0, MSG_INFO),
+                                Get{Kind::Queue, kKey, 0, 0}}) {
+        const Result result = c.call(2, look).result.value();
+        seen.emplace_back(result.value, result.data);
+      }
+      return seen;
+    };
+    const std::array<Request, kCalls> calls = {Operate{set, {{0, -1, 0}}},
+                                               Operate{set, {{0, -1, SEM_UNDO}}},
+                                               Operate{set, {{0, 1, 0}}},
+                                               Operate{set, {{0, 1, SEM_UNDO}}},
+                                               Operate{set, {{1, 0, 0}}},
+                                               Operate{set, {{1, -1, 0}}},
+                                               control(Kind::Set, set, SETVAL, 0, 5),
+                                               control(Kind::Set, set, IPC_RMID),
+                                               Send{queue, 1, Bytes("late"), 0},
+                                               Receive{queue, 0, 9, 0},
+                                               resize_queue(queue, 1),
+                                               Get{Kind::Queue, kKey, 0, IPC_CREAT | 0600},
+                                               Get{Kind::Queue, IPC_PRIVATE}};
+    Thread& victim = c.spawn(1);
+    c.begin(victim, calls[run % kCalls]);
+    for (int step = 0; step < run / kCalls; ++step) c.deliver();
+    ASSERT_TRUE(kill_and_see(c, victim));
     c.node(1).silent = true;
-    c.vanish(c.call(1, std::move(late)));
-    meanwhile();
+    const auto seen = observe();
     c.node(1).silent = false;
     c.settle();
-  }
-  static constexpr int32_t kKey = 77;
-  int64_t look_up() { return c.call(2, Get{Kind::Queue, kKey, 0, 0}).value().value(); }
-  int64_t receive_now() { return c.call(2, Receive{queue, 0, 9, IPC_NOWAIT}).value().value(); }
-};
-
-TEST_F(LateCall, ATakeGetsNoLaterPost) {
-  for (const int16_t flags : {0, IPC_NOWAIT}) {
-    overtake(Operate{set, {{0, -1, flags}}}, [&] { EXPECT_EQ(semop(0, +1).value(), 0); });
-    EXPECT_EQ(semop(2, -1, IPC_NOWAIT).value(), 0);
-  }
-}
-
-TEST_F(LateCall, ATakeGetsNothingFromALaterUndo) {
-  semop(0, +1);
-  Thread& holder = semop(2, -1, SEM_UNDO);
-  semop(1, +1);
-  semop(1, -1);
-  overtake(Operate{set, {{0, -1, 0}}}, [&] {
-    c.exit(holder);
-    c.settle();
-  });
-  EXPECT_EQ(value(), 1);
-}
-
-TEST_F(LateCall, APostOrSetvalChangesNoValueThatWasReadSince) {
-  for (const Request& late :
-       {Request(Operate{set, {{0, 1, 0}}}), Request(control(Kind::Set, set, SETVAL, 0, 5))}) {
-    overtake(late, [&] { EXPECT_EQ(value(), 0); });
-    EXPECT_EQ(value(), 0);
-  }
-}
-
-TEST_F(LateCall, APostDoesNotFollowALaterTimeOut) {
-  Thread& sleeper = semop(2, -1);
-  overtake(Operate{set, {{0, 1, 0}}}, [&] {
-    c.interrupt(sleeper, EAGAIN);
-    c.settle();
-    EXPECT_EQ(sleeper.value(), -EAGAIN);
-  });
-  EXPECT_EQ(value(), 0);
-}
-
-TEST_F(LateCall, APostThatUndoReversesServesNoLaterSleeper) {
-  const Thread* sleeper = nullptr;
-  overtake(Operate{set, {{0, 1, SEM_UNDO}}}, [&] { sleeper = &semop(2, -1); });
-  EXPECT_FALSE(sleeper->result);
-}
-
-TEST_F(LateCall, APostThatAnEarlierOnesUndoReversesServesNoLaterSleeper) {
-  Thread& poster = semop(1, +1, SEM_UNDO);
-  semop(1, -1);
-  c.node(1).silent = true;
-  c.begin(poster, Operate{set, {{0, 1, 0}}});
-  c.vanish(poster);
-  const Thread& sleeper = semop(2, -1);
-  c.node(1).silent = false;
-  c.settle();
-  EXPECT_FALSE(sleeper.result);
-}
-
-TEST_F(LateCall, ATakeThatUndoReversesShowsNoLaterSleeperAZero) {
-  semop(1, +1);
-  const Thread* sleeper = nullptr;
-  overtake(Operate{set, {{0, -1, SEM_UNDO}}}, [&] { sleeper = &semop(2, 0); });
-  EXPECT_FALSE(sleeper->result);
-}
-
-TEST_F(LateCall, APostDoesNotFollowAZeroThatAServedSleeperSaw) {
-  set = make(c, Kind::Set, 2);
-  const Thread& sleeper = c.call(2, Operate{set, {{0, 0, 0}, {1, -1, 0}}});
-  overtake(Operate{set, {{0, 1, 0}}}, [&] { c.call(0, Operate{set, {{1, 1, 0}}}); });
-  EXPECT_EQ(sleeper.value(), 0);
-  EXPECT_EQ(value(), 0);
-}
-
-TEST_F(LateCall, APostDoesNotFollowALaterStopsError) {
-  Thread& sleeper = semop(2, -1);
-  overtake(Operate{set, {{0, 1, 0}}}, [&] {
-    sleeper.running = false;
-    c.node(2).caller.withdraw(sleeper.call);
-    c.settle();
-    EXPECT_FALSE(sleeper.result.value().restarts);
-  });
-  EXPECT_EQ(value(), 0);
-}
-
-TEST_F(LateCall, APostOrAWaitForZeroSetsNoPidAfterALaterCall) {
-  for (const int16_t change : {0, 1}) {
-    const Thread* later = nullptr;
-    overtake(Operate{set, {{0, change, 0}}}, [&] { later = &semop(0, change); });
-    EXPECT_EQ(c.call(0, control(Kind::Set, set, GETPID)).value(), later->subject.pid);
-  }
-}
-
-TEST_F(LateCall, ARemovalFollowsNoLaterUse) {
-  const int32_t segment = make(c, Kind::Segment, 1);
-  c.call(1, Send{queue, 1, Bytes("a"), 0});
-  for (const Request& use :
-       std::vector<Request>{Operate{set, {{0, -1, 0}}}, Receive{queue, 0, 9, 0}, Attach{segment},
-                            control(Kind::Segment, segment, IPC_STAT)}) {
-    const auto [kind, id] = target_of(use);
-    overtake(control(kind, id, IPC_RMID), [&] { c.call(0, use); });
-    const Thread& stat = c.call(0, control(kind, id, IPC_STAT));
-    ASSERT_EQ(stat.value(), 0);
-    EXPECT_TRUE(kind != Kind::Segment || read_as<shmid_ds>(stat.result->data).shm_perm.mode == 0600);
-  }
-}
-
-TEST_F(LateCall, ARemovalFollowsNoLaterLookUp) {
-  const int32_t keyed = make(c, Kind::Queue, 0, kKey);
-  c.call(1, resize_queue(keyed, 9));
-  overtake(control(Kind::Queue, keyed, IPC_RMID), [&] { EXPECT_EQ(look_up(), keyed); });
-  EXPECT_EQ(look_up(), keyed);
-}
-
-TEST_F(LateCall, ALookUpBehindARemovalFindsNothing) {
-  const int32_t keyed = make(c, Kind::Queue, 0, kKey);
-  look_up();
-  c.begin(c.spawn(1), control(Kind::Queue, keyed, IPC_RMID));
-  c.deliver();
-  c.node(1).silent = true;
-  const Thread& behind = c.call(2, Get{Kind::Queue, kKey, 0, 0});
-  c.node(1).silent = false;
-  c.settle();
-  EXPECT_EQ(behind.value(), -ENOENT);
-}
-
-TEST_F(LateCall, ACreationFollowsNoLaterLookUpOrRemoval) {
-  const Get creation{Kind::Queue, kKey, 0, IPC_CREAT | 0600};
-  overtake(creation, [&] { EXPECT_EQ(look_up(), -ENOENT); });
-  ASSERT_EQ(look_up(), -ENOENT);
-  const auto keyed = static_cast<int32_t>(c.call(1, creation).value().value());
-  overtake(creation, [&] { c.call(0, control(Kind::Queue, keyed, IPC_RMID)); });
-  EXPECT_EQ(look_up(), -ENOENT);
-}
-
-TEST_F(LateCall, ACreationOutlastsAStreamOfCallsThatFindOrRemoveNothing) {
-  TestCluster one(TestCluster::few_shards(1));
-  const int32_t gone = make(one, Kind::Segment, 1), lingering = make(one, Kind::Segment, 1);
-  one.call(2, Attach{lingering});
-  for (const int32_t id : {gone, lingering}) one.call(0, control(Kind::Segment, id, IPC_RMID));
-  for (const Control& futile : {control(Kind::Segment, gone, IPC_STAT), control(Kind::Segment, 9, SHM_STAT),
-                                control(Kind::Segment, lingering, IPC_RMID)}) {
-    Thread& creator = one.spawn(1);
-    one.begin(creator, Get{Kind::Segment, IPC_PRIVATE, 1, 0600});
-    std::vector<const Thread*> others;
-    for (int hop = 0; hop < 12 && !creator.result; ++hop) {
-      one.node(1).silent = true;
-      others.push_back(&one.call(2, futile));
-      one.node(1).silent = false;
-      one.deliver();
-    }
-    EXPECT_TRUE(creator.result) << futile.command;
-    one.settle();
-    for (const Thread* other : others) EXPECT_EQ(other->value(), futile.command == IPC_RMID ? 0 : -EINVAL);
-  }
-}
-
-TEST_F(LateCall, ACallThatFindsNothingIsWithdrawnFromBehindACreation) {
-  TestCluster one(TestCluster::few_shards(1));
-  const Operate futile{12345, {{0, -1, 0}}};
-  one.call(2, futile);
-  one.begin(one.spawn(1), Get{Kind::Set, IPC_PRIVATE, 1, 0600});
-  one.deliver();
-  one.node(1).silent = true;
-  Thread& behind = one.call(2, futile);
-  ASSERT_FALSE(behind.result);
-  one.exit(behind);
-  one.settle();
-  EXPECT_EQ(behind.value(), -EINTR);
-}
-
-TEST_F(LateCall, ACreationOrASendFollowsNoLaterCount) {
-  const auto count = [&] {
-    const auto info = read_as<msginfo>(c.call(0, control(Kind::Queue, 0, MSG_INFO)).result->data);
-    return std::pair(info.msgpool, info.msgmap);
-  };
-  for (const Request& late :
-       {Request(Send{queue, 1, Bytes("late"), 0}), Request(Get{Kind::Queue, IPC_PRIVATE})}) {
-    overtake(late, [&] { EXPECT_EQ(count(), std::pair(1, 0)); });
-    ASSERT_EQ(count(), std::pair(1, 0));
-  }
-}
-
-TEST_F(LateCall, ASendFollowsNoLaterListingAndOutlastsAStreamOfThem) {
-  for (int crossings = 0; crossings < 8; ++crossings) {
-    Thread& sender = c.spawn(1);
-    std::vector<uint64_t> seen;
-    const auto list = [&] {
-      c.node(1).silent = true;
-      c.node(2).caller.inspect([&](const Listing& listing) {
-        seen.push_back(std::get<QueueStatus>(listing.objects.back().detail).messages);
-      });
-      c.settle();
-      c.node(1).silent = false;
-    };
-    c.begin(sender, Send{queue, 1, Bytes("a"), 0});
-    for (int hop = 0; hop < crossings; ++hop) {
-      list();
-      c.deliver();
-    }
-    c.vanish(sender);
-    list();
-    c.settle();
-    EXPECT_EQ(receive_now(), seen.back() == 1 ? 1 : -ENOMSG) << crossings;
-    EXPECT_TRUE(crossings < 2 || seen.back() == 1) << crossings;
+    EXPECT_EQ(observe(), seen) << run;
   }
 }
 
@@ -409,7 +210,7 @@ TEST(LateCreation, HoldsNoKeyAndFollowsNoLookUpWhereverItsThreadEnds) {
     Thread& creator = c.spawn(1);
     c.begin(creator, creation);
     for (int step = 0; step < steps; ++step) c.deliver();
-    c.vanish(creator);
+    ASSERT_TRUE(kill_and_see(c, creator));
     c.node(1).silent = true;
     const std::optional<int64_t> seen = look_up();
     c.node(1).silent = false;
@@ -420,119 +221,7 @@ TEST(LateCreation, HoldsNoKeyAndFollowsNoLookUpWhereverItsThreadEnds) {
   }
 }
 
-TEST_F(LateCall, ASettingFollowsNoLaterUse) {
-  overtake(resize_queue(queue, 1), [&] { c.call(0, Send{queue, 1, Bytes("long"), 0}); });
-  EXPECT_EQ(c.call(0, Send{queue, 1, Bytes("long"), IPC_NOWAIT}).value(), 0);
-}
-
-TEST_F(LateCall, ASendReachesNoQueueThatWasFoundEmptySince) {
-  overtake(Send{queue, 1, Bytes("late"), 0}, [&] { EXPECT_EQ(receive_now(), -ENOMSG); });
-  EXPECT_EQ(receive_now(), -ENOMSG);
-}
-
-TEST_F(LateCall, ASendDoesNotFollowALaterOne) {
-  overtake(Send{queue, 1, Bytes("late"), 0}, [&] { c.call(0, Send{queue, 1, Bytes("end"), 0}); });
-  EXPECT_EQ(receive_now(), 3);
-  EXPECT_EQ(receive_now(), -ENOMSG);
-}
-
-TEST_F(LateCall, ASendGetsNoRoomThatWasMadeSince) {
-  c.call(0, resize_queue(queue, 4));
-  c.call(1, Send{queue, 1, Bytes("full"), 0});
-  overtake(Send{queue, 1, Bytes("late"), 0},
-           [&] { EXPECT_EQ(c.call(2, Receive{queue, 0, 9, 0}).value(), 4); });
-  EXPECT_EQ(receive_now(), -ENOMSG);
-}
-
-TEST_F(LateCall, ASendGetsNoRoomThatWasMadeBesideASuspectsSummons) {
-  c.call(0, resize_queue(queue, 8));
-  c.call(0, Send{queue, 1, Bytes("1"), 0});
-  c.begin(c.spawn(3), Send{queue, 1, Bytes("paused"), 0});
-  c.deliver();
-  c.node(3).silent = true;
-  c.set_standing(3, Standing::Suspected);
-  c.call(1, Send{queue, 2, Bytes("1234567"), 0});
-  overtake(Send{queue, 1, Bytes("late"), 0},
-           [&] { EXPECT_EQ(c.call(2, Receive{queue, 2, 9, 0}).value(), 7); });
-  EXPECT_EQ(receive_now(), 1);
-  EXPECT_EQ(receive_now(), -ENOMSG);
-}
-
-TEST_F(LateCall, ASendGetsNoRoomThatWasMadeSinceItsSummons) {
-  c.call(0, resize_queue(queue, 8));
-  c.call(0, Send{queue, 1, Bytes("full"), 0});
-  const auto answer_summons = [&](int node, const char* text) -> Thread& {
-    Thread& sender = c.spawn(node);
-    c.begin(sender, Send{queue, 1, Bytes(text), 0});
-    c.deliver();
-    c.deliver();
-    c.node(node).silent = true;
-    return sender;
-  };
-  answer_summons(3, "one");
-  c.vanish(answer_summons(1, "late"));
-  EXPECT_EQ(c.call(2, Receive{queue, 0, 9, 0}).value(), 4);
-  c.node(1).silent = c.node(3).silent = false;
-  c.settle();
-  EXPECT_EQ(receive_now(), 3);
-  EXPECT_EQ(receive_now(), -ENOMSG);
-}
-
-class SendsInLine : public Withdrawal {
- protected:
-  SendsInLine() { c.call(0, resize_queue(queue, 8)); }
-
-  // It is summoned, and its node does not answer.
-  Thread& line_up(int node, const char* text) {
-    Thread& sender = c.spawn(node);
-    c.begin(sender, Send{queue, 1, Bytes(text), IPC_NOWAIT});
-    c.deliver();
-    c.node(node).silent = true;
-    return sender;
-  }
-};
-
-TEST_F(SendsInLine, OneThatWillNotFitPutsNobodyToSleep) {
-  line_up(1, "123456");
-  line_up(3, "123456");
-  c.call(2, Send{queue, 1, Bytes("78"), 0});
-  std::optional<size_t> sleepers;
-  c.node(0).caller.inspect(
-      [&](const Listing& listing) { sleepers = listing.objects.back().sleepers.size(); });
-  c.settle();
-  EXPECT_EQ(sleepers, 0);
-}
-
-TEST_F(SendsInLine, ThoseThatAreWithdrawnCauseNoEintr) {
-  c.vanish(line_up(1, "12345678"));
-  Thread& sender = c.call(2, Send{queue, 1, Bytes("9"), 0});
-  c.interrupt(sender, EINTR);
-  c.settle();
-  c.vanish(line_up(3, "12345678"));
-  for (const int node : {1, 3}) {
-    c.node(node).silent = false;
-    c.settle();
-  }
-  EXPECT_EQ(sender.value(), 0);
-}
-
-TEST_F(LateCall, AWokenSenderKeepsItsPlaceBeforeWhatFollowsItsEnd) {
-  c.call(0, resize_queue(queue, 8));
-  c.call(0, Send{queue, 1, Bytes("12345678"), 0});
-  Thread& sender = c.call(1, Send{queue, 1, Bytes("woken"), 0});
-  c.node(1).silent = true;
-  c.call(2, Receive{queue, 0, 9, 0});
-  const ShardId home = shard_of_id(c.settings, queue);
-  c.node(1).caller.on_notice(home, c.node(1).notices.at(home).front());
-  c.vanish(sender);
-  c.call(0, Send{queue, 1, Bytes("end"), 0});
-  c.node(1).silent = false;
-  c.settle();
-  EXPECT_EQ(receive_now(), 5);
-  EXPECT_EQ(receive_now(), 3);
-}
-
-TEST_F(LateCall, OneWhoseThreadStopsWhileItWaitsForItsSaveDoesNothing) {
+TEST_F(Withdrawal, OneWhoseThreadStopsWhileItWaitsForItsSaveDoesNothing) {
   c.node(1).saving = Saving::First;
   semop(1, +1).running = false;
   for (const auto& saved : c.node(1).saves) saved();
@@ -540,20 +229,115 @@ TEST_F(LateCall, OneWhoseThreadStopsWhileItWaitsForItsSaveDoesNothing) {
   EXPECT_EQ(value(), 0);
 }
 
-TEST_F(LateCall, ASummonsHoldsUpOthersOnlyUntilItsNodeIsSuspected) {
-  semop(0, +1);
-  Thread& taker = c.spawn(1);
-  c.begin(taker, Operate{set, {{0, -1, 0}}});
-  c.deliver();
-  c.node(1).silent = true;
-  const Thread& reader = c.call(0, control(Kind::Set, set, GETVAL));
-  EXPECT_FALSE(reader.result);
+class Expiries : public Withdrawal {
+ protected:
+  // The call is held up by a cut, during which another node makes one.
+  Thread& overtake(Request late, Request later, bool has_alarm) {
+    c.node(1).silent = true;
+    Thread& thread = c.call(1, std::move(late));
+    thread.handler_due = has_alarm;
+    c.call(0, std::move(later));
+    c.pass(20ms);
+    c.node(1).silent = false;
+    c.settle();
+    return thread;
+  }
+  size_t commands_of(int node, Request request) {
+    const size_t& commands = c.commands_to[shard_of_id(c.settings, set)];
+    const size_t before = commands;
+    EXPECT_EQ(c.call(node, std::move(request)).value(), 0);
+    return commands - before;
+  }
+};
+
+TEST_F(Expiries, ADelayedCallTakesWhatCameLaterOnlyIfNoHandlerIsDue) {
+  c.call(0, resize_queue(queue, 4));
+  const Request take = Operate{set, {{0, -1, 0}}}, post = Operate{set, {{0, 1, 0}}};
+  const Request send = Send{queue, 1, Bytes("full"), 0}, receive = Receive{queue, 0, 9, 0};
+  for (const auto& [late, later] : {std::pair(take, post), {receive, send}, {send, receive}}) {
+    if (std::holds_alternative<Send>(late)) c.call(0, send);
+    EXPECT_GE(overtake(late, later, false).value(), 0);
+    EXPECT_TRUE(overtake(late, later, true).result.value().restarts);
+    EXPECT_GE(c.call(2, late).value(), 0);
+  }
+}
+
+TEST_F(Expiries, AWrongClockCostsOneRoundTripAndHidesNoDelay) {
+  for (const Duration jump : {Duration(1h), Duration(-2h)}) {
+    c.node(1).clock.time += jump;
+    EXPECT_EQ(commands_of(1, Operate{set, {{0, 0, 0}}}), 2);
+    EXPECT_EQ(commands_of(1, Operate{set, {{0, 0, 0}}}), 1);
+    EXPECT_EQ(overtake(Operate{set, {{0, -1, 0}}}, Operate{set, {{0, 1, 0}}}, true).value(), -EINTR);
+    EXPECT_EQ(semop(0, -1).value(), 0);
+  }
+}
+
+TEST_F(Expiries, CallsOnASlowNetworkGetThroughAndSoonGoOnlyOnce) {
+  int hops = 0;
+  for (int call = 0; call < 40; ++call) {
+    Thread& thread = c.spawn(1);
+    c.begin(thread, Operate{set, {{0, 0, 0}}});
+    for (hops = 0; !thread.result && hops < 12; ++hops) {
+      c.pass(200ms);
+      c.deliver();
+    }
+    ASSERT_EQ(thread.value(), 0);
+  }
+  EXPECT_EQ(hops, 2);
+}
+
+// Four senders are blocked on a node that has fallen silent, and then the queue is emptied.
+class WokenSenders : public Withdrawal {
+ protected:
+  WokenSenders() {
+    c.call(0, resize_queue(queue, 8));
+    send(0, "12345678");
+    for (Thread*& sender : blocked) sender = &send(1, "abc");
+    c.node(1).silent = true;
+    receive();
+  }
+  Thread& send(int node, const char* text, int flags = 0) {
+    return c.call(node, Send{queue, 1, Bytes(text), flags});
+  }
+  int64_t receive() { return c.call(2, Receive{queue, 0, 9, IPC_NOWAIT}).value().value(); }
+  void heal() {
+    c.node(1).silent = false;
+    c.settle();
+  }
+
+  std::array<Thread*, 4> blocked{};
+};
+
+TEST_F(WokenSenders, ArePassedButKeepAShareOfTheRoom) {
+  EXPECT_EQ(send(2, "12345").value(), 0);
+  EXPECT_FALSE(send(2, "6").result);
+  heal();
+  EXPECT_EQ(blocked[0]->value(), 0);
+}
+
+TEST_F(WokenSenders, MakeNoOtherFailAndKeepTheirTurns) {
+  EXPECT_EQ(send(2, "123456", IPC_NOWAIT).value(), 0);
+  Thread& signalled = send(2, "7");
+  c.interrupt(signalled, EINTR);
+  c.settle();
+  EXPECT_EQ(signalled.value(), 0);
+  heal();
+  EXPECT_FALSE(blocked[0]->result);
+  EXPECT_EQ(receive(), 6);
+  EXPECT_TRUE(blocked[0]->result && blocked[1]->result && !blocked[2]->result);
+}
+
+TEST_F(WokenSenders, KeepNoRoomOnceTheirNodeIsSuspected) {
+  const Thread& other = send(2, "12345678");
   c.set_standing(1, Standing::Suspected);
   c.settle();
-  EXPECT_EQ(reader.value(), 1);
-  c.node(1).silent = false;
-  c.settle();
-  EXPECT_EQ(taker.value(), 0);
+  EXPECT_EQ(other.value(), 0);
+}
+
+TEST_F(WokenSenders, SendNothingIfAHandlerIsDue) {
+  for (Thread* sender : blocked) sender->handler_due = true;
+  heal();
+  EXPECT_EQ(receive(), -ENOMSG);
 }
 
 }  // namespace

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <vector>
+
+#include "sysv/protocol.h"
+
+namespace keyspan::sysv {
+
+// Chooses each call's Expiry: a few times as long as calls have lately taken, by the clock of the call's
+// home. A wrong clock costs a round trip, in which it is corrected.
+class ExpiryPolicy {
+ public:
+  ExpiryPolicy(const Clock& clock, size_t shards) : clock_(clock), homes_(shards) {}
+
+  Expiry first(ShardId home) const;
+
+  // For a call that its home has given back. It gets longer each time, so that it arrives in the end.
+  Expiry next(ShardId home, const Expiry& last, const Expired& expired);
+
+  // For a call that has ended without sleeping.
+  void note_answer(ShardId home, const Expiry& expiry);
+
+ private:
+  struct Home {
+    Duration lead{};       // of its clock
+    Duration last_call{};  // so that an overloaded home does not get each call twice
+  };
+
+  const Clock& clock_;
+  std::vector<Home> homes_;
+  Duration usual_call_{};  // drifts towards the median, which a cut does not move
+};
+
+}  // namespace keyspan::sysv

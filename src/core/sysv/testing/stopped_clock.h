@@ -1,0 +1,14 @@
+#pragma once
+
+#include "base/time.h"
+
+namespace keyspan::sysv {
+
+struct StoppedClock final : Clock {
+  Time now() const override { return {}; }
+  WallTime wall() const override { return time; }
+
+  WallTime time{0s};
+};
+
+}  // namespace keyspan::sysv
