@@ -251,8 +251,7 @@ void MessageQueue::match(Ticket receiver, const StepContext& context) {
 // Opens an offer. True if it takes the message.
 bool MessageQueue::deliver(Ticket receiver, std::optional<Ticket> message, const StepContext& context) {
   Sleeper& waiting = sleeper(receiver);
-  const bool fresh = receiver == last_ticket();  // nothing has happened since it called
-  Delivery delivery{next_ticket(), receiver, 0, 0, ENOMSG, fresh};
+  Delivery delivery{next_ticket(), receiver, 0, 0, ENOMSG};
   if (message) {
     const Message& offered = messages_.at(*message);
     delivery.message = *message;
@@ -265,7 +264,7 @@ bool MessageQueue::deliver(Ticket receiver, std::optional<Ticket> message, const
     }
   }
   step_out(receiver);
-  const bool assured = deliveries_.empty() && message &&
+  const bool assured = message && stands_apart(delivery) &&
                        messages_.at(*message).text.size() <= kLargestAssured &&
                        !KS_BAD_LUCK_IN(context.step, "sysv: a small message counts as large");
   if (!waiting.has_offer() || delivery.message > waiting.offer.id.number)
@@ -356,7 +355,7 @@ void MessageQueue::send_again(Ticket sender, const StepContext& context) {
 // Whether no earlier offer's lapse could give its receiver another message.
 bool MessageQueue::stands_apart(const Delivery& delivery) const {
   const std::optional<Ticket> rival = in_doubt_.select(receive_of(sleepers().at(delivery.receiver).call), 0);
-  return delivery.fresh && rival.value_or(delivery.number) >= delivery.number;
+  return rival.value_or(delivery.number) >= delivery.number;
 }
 
 void MessageQueue::on_claim(Ticket ticket, const StepContext& context) {

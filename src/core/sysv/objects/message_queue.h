@@ -77,9 +77,8 @@ class MessageQueue final : public WaitingRoom {
     Ticket message = 0;  // 0 with ENOMSG
     int64_t type = 0;
     int32_t error = 0;
-    bool fresh = false;  // made as its receiver called, which counts as its claim
 
-    KS_FIELDS(number, receiver, message, type, error, fresh)
+    KS_FIELDS(number, receiver, message, type, error)
   };
 
   // The last send or receive.

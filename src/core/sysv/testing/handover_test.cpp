@@ -95,8 +95,8 @@ TEST_F(Handover, AReceiveWaitsOnlyForEarlierOffersThatCompeteWithIt) {
     c.node(node).silent = true;
     send("a", type);
   };
-  offer_to(2, 2);
   offer_to(1, 1);
+  offer_to(2, 2);
   send("a", 2);
   const Thread& last = receive(3, 2);
   EXPECT_EQ(last.value(), kBlocked);
