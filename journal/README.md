@@ -90,6 +90,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [A guess never costs another node's data](decisions/guesses-and-other-nodes-data.md)
 - [Waiting for lost pages, and giving them up](decisions/waiting-for-lost-pages.md)
 - [Private runs](decisions/private-runs.md)
+- [Strict or lazy saves for each segment](decisions/lazy-segments.md)
 - [Working sets](decisions/working-sets.md)
 - [Proving what a loop will write](decisions/proving-a-loops-writes.md)
 - [Reading a model at random](decisions/random-reads.md)
