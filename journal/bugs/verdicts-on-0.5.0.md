@@ -61,3 +61,9 @@ A model that wrote none of the product classed 0.5.0's 59 known issues, and adde
 | [unseen-transfer-stops-releases](direct-writes-stop-releases.md) | Fixed. |
 | [crossed-transfers-hang](crossed-transfers-hang.md) | Loud. Row. |
 | [A third node starves for a lock](third-node-starves.md), [`IPC_RMID` goes round](removal-goes-round.md) | Fixed. |
+
+## Do the tests fail without the fixes?
+
+Some had never been seen to, so we ran 119 new test functions against 0.5.0's programs and scripts. 83 failed, among them those for the Slurm scripts, `ftok`, pinned pages and `restore-pages`. Three had not ended after 120 s.
+
+The other 33 passed. By their names and commits, they guard what 0.5.0 did right, or what a fix broke on its way. The exceptions are the tests of the warden and of thaws, whose stand-in agent had the new warden linked in, so this run says nothing about them.
