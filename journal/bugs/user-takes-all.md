@@ -20,5 +20,7 @@ the refusal, and the shim took the agent for gone. It now reads once more. `test
 
 Sleeping threads, runs and forked address spaces also keep descriptors, and are not charged. Their own limits keep them far below the package's 524,288, but not below every limit.
 
-One user can still take all of a node's pids, which `test_a_users_threads_leave_pids_for_another_user` shows, and the cluster's ids, memory and `ftok` records. Nothing was tried for these. The kernel gives no user a share of the
-first three either, and a job that needs them all would be refused.
+One user can still take all of a node's pids, which `test_a_users_threads_leave_pids_for_another_user` shows, and the cluster's ids and `ftok` records. Nothing was tried for these. The kernel gives no user a share of the
+first two either, and a job that needs them all would be refused.
+
+Memory now has [quotas and caps](../decisions/space-limits.md). A job can protect itself with a quota, and root can bound every user. Neither is on by default, since no figure suits every site.

@@ -202,7 +202,7 @@ def test_listing_and_removing(site, name):
     assert "there is no space" in site.space("remove", name, check=False).stderr
     site.space("remove", name, "--if-exists")
     assert [site.perl(space, 1, FIND) for space in (name, f"{name}b")] == [ABSENT, kept]
-    assert "cannot be made, changed or removed" in site.space("remove", "default", check=False).stderr
+    assert "cannot be made, shared or removed" in site.space("remove", "default", check=False).stderr
 
 
 def test_racing_entrants_get_one_space(site, name):

@@ -75,7 +75,9 @@ def test_every_command_is_documented():
 
 def test_every_setting_is_documented():
     keys = re.findall(r'^      \{"([a-z_.]+)",', (ROOT / "src/host/agent/config.cpp").read_text(), re.MULTILINE)
-    assert len(keys) > 20
+    limits = (ROOT / "src/core/sysv/keyspaces/space_settings.h").read_text()
+    keys += [f"limits.{name}" for name in re.findall(r'^    \{"([a-z]+)", &Limits', limits, re.MULTILINE)]
+    assert len(keys) > 25
     assert unmentioned(keys, "packaging/man/keyspan.toml.5") == []
     assert unmentioned([key.removeprefix("limits.") for key in keys], "docs/operate.md") == []
 

@@ -59,14 +59,14 @@ class Step {
   // has been certain since the origin's last notice or preview, and if a repeat does nothing.
   virtual void notify_assured(const Origin& to, Bytes notice) { notify(to, std::move(notice)); }
 
-  // Whether the user's objects may take more memory. Ask before promising it: a charge cannot be refused.
-  bool admits(Uid user) const { return !rationing.bars(user); }
+  // Whether the account's objects may take more memory. Ask before promising it: a charge cannot be refused.
+  bool admits(Account account) const { return !rationing.bars(account); }
 
-  // Records that an object of `user` now takes `bytes`. `charged` is the object's own record of that.
-  void settle(Uid user, int64_t& charged, int64_t bytes) {
-    if (bytes != charged) charge(user, bytes - std::exchange(charged, bytes));
+  // Records that an object now takes `bytes`. `charged` is the object's own record of that.
+  void settle(Account account, int64_t& charged, int64_t bytes) {
+    if (bytes != charged) charge(account, bytes - std::exchange(charged, bytes));
   }
-  virtual void charge(Uid /*user*/, int64_t /*bytes*/) {}
+  virtual void charge(Account /*account*/, int64_t /*bytes*/) {}
 
   Rationing rationing;  // of any member of the chain, as far as the head knows
   WallTime wall;        // the head's

@@ -5,28 +5,46 @@
 #include <vector>
 
 #include "base/fields.h"
+#include "model/ids.h"
 
 namespace keyspan {
 
 using Uid = uint32_t;
 
+// Enough of a key space's id to tell the living ones apart.
+using SpaceTag = uint32_t;
+
+// To whom memory is charged: a user, in a key space. In the default space it equals the user's id.
+using Account = uint64_t;
+
+inline Account account_of(Uid user, KeySpaceId space) { return space << 32 | user; }
+inline Uid user_of(Account account) { return static_cast<Uid>(account); }
+inline SpaceTag tag_of(Account account) { return account >> 32; }
+
 // The users whose objects may not grow, because memory is short. Normally none.
 struct Rationing {
   bool everyone = false;
   std::vector<Uid> users;
+  std::vector<SpaceTag> exempt;  // spaces for whose quotas room has been kept, ascending
 
   bool any() const { return everyone || !users.empty(); }
-  bool bars(Uid user) const { return everyone || std::ranges::find(users, user) != users.end(); }
+  bool bars(Account account) const {
+    return (everyone || std::ranges::count(users, user_of(account)) != 0) &&
+           !std::ranges::binary_search(exempt, tag_of(account));
+  }
 
   void add(const Rationing& other) {
+    if (!other.any()) return;
+    if (!any()) exempt = other.exempt;
+    std::erase_if(exempt, [&](SpaceTag space) { return !std::ranges::binary_search(other.exempt, space); });
     everyone |= other.everyone;
     for (Uid user : other.users) {
-      if (!bars(user)) users.push_back(user);
+      if (!everyone && std::ranges::count(users, user) == 0) users.push_back(user);
     }
   }
 
   bool operator==(const Rationing&) const = default;
-  KS_FIELDS(everyone, users)
+  KS_FIELDS(everyone, users, exempt)
 };
 
 }  // namespace keyspan

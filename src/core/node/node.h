@@ -83,6 +83,10 @@ class Node final : public NetworkListener,
 
   // Call it often while memory use changes. Without it, the node's memory has no limit.
   void on_memory_reading(const replication::MemoryReading& reading);
+  void set_quotas(const replication::Budget::Quotas& quotas) {
+    shards_.admission().budget().set_quotas(quotas);
+    shards_.admission().flush();
+  }
   const replication::Admission& admission() { return shards_.admission(); }
 
   uint64_t pieces_copied() const { return shards_.pieces_copied(); }

@@ -41,10 +41,10 @@ bool has_copies_to_give(const ClusterMap& map, NodeId self) {
 
 }  // namespace
 
-void add(Usage& usage, Uid user, int64_t bytes) {
-  int64_t& total = usage[user];
+void add(Usage& usage, Account account, int64_t bytes) {
+  int64_t& total = usage[account];
   total += bytes;
-  if (total == 0) usage.erase(user);
+  if (total == 0) usage.erase(account);
 }
 
 void Budget::on_reading(const MemoryReading& reading) {
@@ -81,6 +81,37 @@ void Budget::on_map(const ClusterMap& map, NodeId self) {
   const double share = static_cast<double>(seats) / (map.settings.shard_count() * map.settings.copies);
   // Empty shards leave first, so the share falls only when the others have too.
   share_ = has_copies_to_give(map, self) ? std::max(share_, share) : share;
+  copies_ = map.settings.copies;
+  set_quotas(quotas_);
+}
+
+void Budget::set_quotas(const Quotas& quotas) {
+  quotas_ = quotas;
+  unspent_ = 0;
+  for (const auto& [space, quota] : quotas_) unspent_ += unspent_of(space);
+}
+
+// Quotas may take as much as a lone user.
+uint64_t Budget::largest_quota(SpaceTag space) const {
+  const int64_t others = load() + unspent_ - used_by(space) - unspent_of(space);
+  const int64_t room = std::max<int64_t>(admission_limit() / (kTimesFree + 1) * kTimesFree - others, 0);
+  return static_cast<uint64_t>(std::min(static_cast<double>(room) / part_held(), 0x1p62));
+}
+
+int64_t Budget::used_by(SpaceTag space) const {
+  const auto found = by_space_.find(space);
+  return found == by_space_.end() ? 0 : found->second;
+}
+
+double Budget::part_held() const {
+  return std::min(1.0, std::max(share_, 1.0 / std::max(nodes_, 1)) * copies_);
+}
+
+int64_t Budget::unspent_of(SpaceTag space) const {
+  const auto quota = quotas_.find(space);
+  if (quota == quotas_.end()) return 0;
+  const auto part = static_cast<int64_t>(static_cast<double>(quota->second) * part_held());
+  return std::max<int64_t>(part - used_by(space), 0);
 }
 
 // A domain that is partly there must not leave less room than none of it would.
@@ -98,8 +129,11 @@ int64_t Budget::spare_room() const {
   return (is_crowded ? admission_limit() / 4 * 3 : copy_limit()) - load();
 }
 
-void Budget::charge(Uid user, int64_t bytes) {
-  add(usage_, user, bytes);
+void Budget::charge(Account account, int64_t bytes) {
+  add(usage_, account, bytes);
+  unspent_ -= unspent_of(tag_of(account));
+  add(by_space_, tag_of(account), bytes);
+  unspent_ += unspent_of(tag_of(account));
   charged_ += bytes;
 }
 
@@ -114,20 +148,28 @@ int64_t Budget::hard_limit() const {
 // Charges are estimates. Whatever they miss shows in the heap, once that has outgrown the buffers' share.
 int64_t Budget::load() const { return std::max(used(), reading_.heap - reading_.idle - buffers()); }
 
+// What is kept for quotas counts as taken, and users are judged by what they have in other spaces.
 Rationing Budget::rationing() const {
   if (load() >= hard_limit()) return {.everyone = true};
-  const int64_t most = std::max(kTimesFree * (admission_limit() - load()), hard_limit() / kSmallShare);
-  Rationing rationing;
-  if (charged_ < most) return rationing;
+  const int64_t free = admission_limit() - load() - unspent_;
+  const int64_t most = std::max(kTimesFree * free, hard_limit() / kSmallShare);
+  Rationing rationing{.everyone = unspent_ > 0 && load() + unspent_ >= copy_limit()};
+  if (charged_ < most && !rationing.everyone) return rationing;
+  absl::btree_map<Uid, int64_t> by_user;
+  for (const auto& [account, bytes] : usage_) {
+    if (!quotas_.contains(tag_of(account))) by_user[user_of(account)] += bytes;
+  }
   // A failover can bring more of the largest user's shards here than it could have added itself. That must
   // not take the room that it had to leave for others.
   int64_t largest = 0;
-  for (const auto& [user, bytes] : usage_) largest = std::max(largest, bytes);
+  for (const auto& [user, bytes] : by_user) largest = std::max(largest, bytes);
   const int64_t excess = largest + reserved_ - admission_limit() / (kTimesFree + 1) * kTimesFree;
-  const int64_t most_for_others = std::max(most, kTimesFree * (admission_limit() - load() + excess));
-  for (const auto& [user, bytes] : usage_) {
+  const int64_t most_for_others = std::max(most, kTimesFree * (free + excess));
+  for (const auto& [user, bytes] : by_user) {
     if (bytes >= (bytes == largest ? most : most_for_others)) rationing.users.push_back(user);
   }
+  if (!rationing.any()) return rationing;
+  for (const auto& [space, quota] : quotas_) rationing.exempt.push_back(space);
   return rationing;
 }
 

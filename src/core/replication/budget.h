@@ -10,10 +10,10 @@
 
 namespace keyspan::replication {
 
-// Bytes of shard state, by the user who created the object.
-using Usage = absl::btree_map<Uid, int64_t>;
+// Bytes of shard state, by the user who created the object and its key space.
+using Usage = absl::btree_map<Account, int64_t>;
 
-void add(Usage& usage, Uid user, int64_t bytes);
+void add(Usage& usage, Account account, int64_t bytes);
 
 // What a host knows of its agent's memory.
 struct MemoryReading {
@@ -36,7 +36,14 @@ class Budget {
   void on_reading(const MemoryReading& reading);
   void on_map(const ClusterMap& map, NodeId self);
 
-  void charge(Uid user, int64_t bytes);
+  // Keeps room for this node's part of each key space's quota. A quota counts one copy, in the whole cluster.
+  using Quotas = absl::btree_map<SpaceTag, int64_t>;
+  void set_quotas(const Quotas& quotas);
+  uint64_t largest_quota(SpaceTag space) const;  // that fits beside the other quotas and all other use
+  int64_t used_by(SpaceTag space) const;
+  int64_t kept_for_quotas() const { return unspent_; }
+
+  void charge(Account account, int64_t bytes);
   void reserve(int64_t bytes) { reserved_ += bytes; }  // for copies on their way here; negative to release
 
   int64_t limit() const { return reading_.limit; }
@@ -61,11 +68,17 @@ class Budget {
   int64_t buffers() const;
   int64_t least_cache() const;
   int64_t load() const;
+  double part_held() const;  // of all that the cluster stores, counting one copy
+  int64_t unspent_of(SpaceTag space) const;
   int survivors() const;
   double kept() const;  // the part of copy_limit() that is not set aside for a repair
 
   MemoryReading reading_;
   Usage usage_;
+  Usage by_space_;
+  Quotas quotas_;
+  int64_t unspent_ = 0;  // of this node's parts of them
+  int copies_ = 1;
   int64_t charged_ = 0;
   int64_t reserved_ = 0;
   int nodes_ = 0;

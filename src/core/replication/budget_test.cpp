@@ -43,6 +43,19 @@ TEST(Budget, TheLargestUserStopsFirstAndARepairStillFits) {
   EXPECT_NEAR(budget.used(), budget.hard_limit(), kMegabyte);
 }
 
+TEST(Budget, AQuotaCanBeSpentWhateverOthersHaveTaken) {
+  Budget budget = budget_in(map_of(5, 5));
+  const auto quota = static_cast<int64_t>(budget.largest_quota(7));
+  budget.set_quotas({{7, quota}});
+  EXPECT_LT(budget.largest_quota(8), kMegabyte);
+  for (Uid user = 1; !budget.rationing().everyone; ++user) grow_until_barred(budget, user);
+  for (int64_t spent = 0; spent < quota * 2 / 5; spent += kMegabyte) {
+    ASSERT_FALSE(budget.rationing().bars(account_of(1, 7)));
+    budget.charge(account_of(1, 7), kMegabyte);
+  }
+  EXPECT_TRUE(budget.rationing().bars(1));
+}
+
 TEST(Budget, TheLargestUsersCopiesTakeNoRoomFromOthers) {
   Budget budget = budget_in(map_of(5, 5));
   grow_until_barred(budget, 1);

@@ -64,9 +64,9 @@ class Replica::Stepper final : public Step {
     hold(sessions_.at(to), std::move(notice));
   }
 
-  void charge(Uid user, int64_t bytes) override {
-    add(replica_.usage_, user, bytes);
-    if (replica_.budget_ != nullptr) replica_.budget_->charge(user, bytes);
+  void charge(Account account, int64_t bytes) override {
+    add(replica_.usage_, account, bytes);
+    if (replica_.budget_ != nullptr) replica_.budget_->charge(account, bytes);
   }
 
   // Has the tail deliver what is held, and whatever this step adds.

@@ -9,6 +9,7 @@
 
 #include "base/time.h"
 #include "sysv/call.h"
+#include "sysv/keyspaces/space_protocol.h"
 #include "sysv/listing/listing.h"
 
 namespace keyspan::sysv {
@@ -46,9 +47,10 @@ struct Tally {
   uint64_t messages = 0;  // these three only in answer to a Survey
   uint64_t message_bytes = 0;
   std::vector<SegmentInfo> segments;  // that have ever been attached
+  std::optional<Limits> limits;       // if they are not the cluster's
 
   KS_FIELDS(shard, birth, version, pending, usage, made, quota, recalled, highest_slot, messages,
-            message_bytes, segments)
+            message_bytes, segments, limits)
 };
 
 // The quota server's word on a creation.
@@ -179,7 +181,7 @@ struct Swept {
   KS_FIELDS(space)
 };
 
-// To kSpacesShard. Answered with the ranges of all the spaces that have been removed.
+// To kSpacesShard. Answered with a Reminder.
 struct AskRemoved {
   CallId call = 0;
 
@@ -189,8 +191,9 @@ struct AskRemoved {
 // Ends a Remind.
 struct Reminder {
   std::vector<SpaceRange> removed;
+  std::vector<SpaceConfig> configs;
 
-  KS_FIELDS(removed)
+  KS_FIELDS(removed, configs)
 };
 
 // Of a node's open attaches; see AttachTimes. Not answered.
@@ -218,7 +221,7 @@ struct Ping {
 };
 
 using Command = std::variant<Invoke, Update, EndUndo, Admit, Survey, Inspect, AttachNews, Freed, Answer, Ping,
-                             Swept, AskRemoved, Reminder>;
+                             Swept, AskRemoved, Reminder, Configure, Configured, Borrow, Lend, Delivered>;
 
 // ---- Notices ----
 
@@ -294,6 +297,15 @@ struct NeedPermit {
   KS_FIELDS(ticket, units, tally)
 };
 
+// The call has done nothing. It is to come back once its node has borrowed this much of the space's memory
+// quota for the home.
+struct NeedMemory {
+  uint64_t bytes = 0;
+  Invoke call;
+
+  KS_FIELDS(bytes, call)
+};
+
 struct Verdict {
   enum class Outcome : uint8_t { Granted, Refused, Recount };
 
@@ -343,9 +355,9 @@ struct Crowded {
 };
 
 struct Notice {
-  using Body =
-      std::variant<Done, Offer, NeedPermit, Verdict, Tally, std::vector<ObjectStatus>, Crowded, AskAttachers,
-                   Free, Removed, Question, Caution, Sweep, Remind, std::vector<SpaceRange>, Expired>;
+  using Body = std::variant<Done, Offer, NeedPermit, Verdict, Tally, std::vector<ObjectStatus>, Crowded,
+                            AskAttachers, Free, Removed, Question, Caution, Sweep, Remind, Reminder,
+                            SpaceConfig, NeedMemory, MemoryLoan, Expired>;
 
   CallId call = 0;
   Body body;

@@ -242,10 +242,10 @@ bool asks_for_info(const Control& control) {
          (control.command == IPC_INFO || control.command == commands_of(control.kind).info);
 }
 
-Result info(const Control& control, const Limits& limits, std::span<const Tally> tallies,
-            uint64_t resident_pages) {
+Result info(const Control& control, Limits limits, std::span<const Tally> tallies, uint64_t resident_pages) {
   Tally total;
   for (const Tally& tally : tallies) {
+    if (tally.limits) limits = *tally.limits;
     total.usage.objects += tally.usage.objects;
     total.usage.units += tally.usage.units;
     total.messages += tally.messages;

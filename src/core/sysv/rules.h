@@ -56,7 +56,6 @@ bool may_create(const Request& request);
 
 // IPC_INFO and the three *_INFO, which are answered from the tallies of all shards.
 bool asks_for_info(const Control& control);
-Result info(const Control& control, const Limits& limits, std::span<const Tally> tallies,
-            uint64_t resident_pages);
+Result info(const Control& control, Limits limits, std::span<const Tally> tallies, uint64_t resident_pages);
 
 }  // namespace keyspan::sysv

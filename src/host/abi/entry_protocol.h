@@ -23,7 +23,8 @@ constexpr uint64_t mark_of(uint64_t address) { return 0x6b65797300000000 | stati
 
 // Names in the node's run directory.
 inline constexpr char kEntrySocket[] = "entry.sock";
-inline constexpr char kLimitsDirectory[] = "limits";  // stand-ins for files of /proc/sys/kernel
+inline constexpr char kLimitsDirectory[] = "limits";       // stand-ins for files of /proc/sys/kernel
+inline constexpr char kSpacesLimits[] = "private/limits";  // has such a folder for each named space in use
 
 // Copies of /proc/PID for other nodes' processes. Each belongs to its process's user, who must not change it,
 // so the source is in a folder that only root can enter, and programs see a read-only mount.

@@ -141,9 +141,10 @@ struct alignas(64) Slot {
   // Set before the frame is filled, and cleared by the answer. If the ioctl names another, a handler has used
   // the slot meanwhile.
   std::atomic<Ticket> ticket;
-  std::atomic<uint32_t> parked;  // a call is open, though its ioctl has returned; see Dispatcher::park
-  std::atomic<uint32_t> closed;  // the agent has forgotten this slot's thread
-  std::atomic<uint64_t> began;   // as in Intent, of the last call that was submitted
+  std::atomic<uint32_t> parked;    // a call is open, though its ioctl has returned; see Dispatcher::park
+  std::atomic<uint32_t> closed;    // the agent has forgotten this slot's thread
+  std::atomic<uint32_t> outdated;  // a new slot would come with other CallLimits
+  std::atomic<uint64_t> began;     // as in Intent, of the last call that was submitted
   std::atomic<uint64_t> intended_since;  // with intended_id, an Intent that is open
   std::atomic<int32_t> intended_id;
   // A socket's number plus 1, at which a thread that cannot reach kSocketName wants the call file. The agent
@@ -160,11 +161,13 @@ struct alignas(64) Slot {
   std::byte* data() { return reinterpret_cast<std::byte*>(this + 1); }
 };
 
-// The cluster's limits that decide how much of a program's memory a call reads.
+// A key space's limits that decide how much of a program's memory a call reads.
 struct CallLimits {
   uint32_t semopm = 0;
   uint32_t msgmax = 0;
   uint64_t capacity = 0;  // of a slot's data; enough for any call and any result
+
+  bool operator==(const CallLimits&) const = default;
 };
 
 struct Hello {

@@ -53,6 +53,7 @@ nlohmann::json activity(Agent& agent) {
   return {
       {"calls", describe_calls(server, std::nullopt)},
       {"council", describe_council(agent.council_names())},
+      {"speaks_for_cluster", agent.orphans().is_in_charge()},
       {"counters",
        {
            {"page_faults", pages.faults},
@@ -78,6 +79,7 @@ nlohmann::json activity(Agent& agent) {
            {"memory_budget_bytes", budget.limit()},
            {"memory_room_bytes", budget.admission_limit()},
            {"memory_used_bytes", budget.used()},
+           {"memory_kept_bytes", budget.kept_for_quotas()},
            {"memory_rationing", budget.rationing().any() ? 1 : 0},
            {"memory_refused_copies", admission.copies_refused()},
            {"memory_refused_copy_bytes", admission.bytes_refused()},

@@ -110,6 +110,7 @@ void Agent::announce_founding() {
 
 void Agent::on_admitted(PidRange pids, Time lease_end) {
   unserved_ = pids;
+  space_watch_.emplace(node_, std::bind_front(&Agent::apply_limits, this));
   if (ending_ && !(hands_over() && node_.cache().has_unsaved_writes())) return;
   spdlog::info("admitted, with pids {} to {}", pids.first, pids.first + pids.count - 1);
   refusal_.clear();
@@ -140,7 +141,7 @@ void Agent::try_to_serve() {
 
 void Agent::serve(PidRange pids) {
   const Settings& settings = node_.map().settings;
-  key_spaces_ = std::make_unique<KeySpaces>(node_);
+  key_spaces_ = std::make_unique<KeySpaces>(node_, *space_watch_, run_dir_);
   warden::Hooks hooks{
       .on_freeze =
           [this](bool frozen) {
@@ -184,6 +185,13 @@ void Agent::serve(PidRange pids) {
   profiler_ = std::make_unique<profile::Profiler>(loop_, *server_, pager_, [this](sysv::KeySpaceId space) {
     return warden_->space_tags().name_of(space);
   });
+  apply_limits();
+}
+
+void Agent::apply_limits() {
+  if (!server_) return;
+  server_->set_limits(std::bind_front(&SpaceWatch::limits, &*space_watch_));
+  key_spaces_->publish_limits();
 }
 
 void Agent::stop_serving() {
@@ -198,6 +206,7 @@ void Agent::stop_serving() {
 }
 
 void Agent::on_map_changed() {
+  if (space_watch_) space_watch_->resume();
   drains_.on_map_changed();
   orphans_.on_map_changed();
   broadcast_.on_map_changed();
@@ -351,6 +360,7 @@ void Agent::end_incarnation() {
   unserved_.reset();
   serve_at_ = kNever;
   node_.programs_gone();
+  space_watch_.reset();
   outside_keys_.forget_calls();
   killing_ = programs_gone_ = incarnation_is_over_ = false;
   if (ending_) check_leaving_at_ = Time::min();

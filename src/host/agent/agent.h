@@ -18,6 +18,7 @@
 #include "agent/remote_kill.h"
 #include "agent/remote_wake.h"
 #include "agent/shutdown.h"
+#include "agent/space_watch.h"
 #include "base/debris.h"
 #include "devices/translator.h"
 #include "disk/record_file.h"
@@ -88,6 +89,7 @@ class Agent final : public os::Task, node::Host {
   void try_to_serve();
   void serve(PidRange pids);
   void stop_serving();
+  void apply_limits();
   void let_programs_go();
   void kill_programs(const std::string& why);
   void revive_everywhere(pages::SegmentId segment, std::function<void()> done);
@@ -122,6 +124,7 @@ class Agent final : public os::Task, node::Host {
   MemoryWatch memory_watch_;
   CouncilNames council_names_;
 
+  std::optional<SpaceWatch> space_watch_;  // for as long as the node has a Caller
   std::unique_ptr<KeySpaces> key_spaces_;
   std::unique_ptr<devices::Translator> devices_;
   std::unique_ptr<listings::Folder> listings_;

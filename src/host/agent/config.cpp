@@ -70,8 +70,7 @@ Setter number(T& field, int64_t least, int64_t most, Unit unit = 1) {
 
 std::map<std::string, Setter> setters(Config& config) {
   Settings& settings = config.settings;
-  Limits& limits = settings.limits;
-  return {
+  std::map<std::string, Setter> known{
       {"council", texts(config.council)},
       {"key_file", text(config.key_file)},
       {"data_dir", text(config.data_dir)},
@@ -92,17 +91,13 @@ std::map<std::string, Setter> setters(Config& config) {
       {"pages.strict_saves", flag(settings.pages.strict_saves)},
       {"pages.save_alongside", removed_flag(false)},
       {"pages.pin", flag(config.cache.pin)},
-      {"limits.semmsl", number(limits.semmsl, 0, 65536)},
-      {"limits.semmns", number(limits.semmns, 0, INT_MAX)},
-      {"limits.semopm", number(limits.semopm, 0, 10'000)},
-      {"limits.semmni", number(limits.semmni, 0, 131'072)},
-      {"limits.msgmax", number(limits.msgmax, 0, 1 << 20)},
-      {"limits.msgmnb", number(limits.msgmnb, 0, INT_MAX)},
-      {"limits.msgmni", number(limits.msgmni, 0, 131'072)},
-      {"limits.shmmax", number(limits.shmmax, 0, INT64_MAX)},
-      {"limits.shmall", number(limits.shmall, 0, INT64_MAX)},
-      {"limits.shmmni", number(limits.shmmni, 0, 131'072)},
   };
+  for (const sysv::LimitName& limit : sysv::kLimitNames) {
+    known[fmt::format("limits.{}", limit.name)] = std::visit(
+        [&](auto field) { return number(settings.limits.*field, 0, static_cast<int64_t>(limit.most)); },
+        limit.field);
+  }
+  return known;
 }
 
 void read_table(const toml::table& table, const std::string& prefix,

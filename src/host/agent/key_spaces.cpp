@@ -3,11 +3,14 @@
 #include <fmt/format.h>
 
 #include <cstring>
+#include <ranges>
 
 #include "abi/entry_protocol.h"
 #include "base/codec.h"
 #include "pages/layout.h"
 #include "programs/credentials.h"
+#include "sysv/keyspaces/shard_spaces.h"
+#include "warden/ipc_namespace.h"
 
 namespace keyspan::agent {
 namespace {
@@ -18,11 +21,22 @@ using Verb = sysv::SpaceCall::Verb;
 // A shard whose repair finds no room is silent until a space is removed, and the list says which to remove.
 constexpr Duration kCountingPatience = 10s;
 
-std::string explain(const sysv::SpaceCall& call, int64_t error) {
+std::string amount_text(const std::string& name, uint64_t value) {
+  return name == sysv::kMemory ? fmt::format("{:.1f} MB", static_cast<double>(value) / (1 << 20))
+                               : std::to_string(value);
+}
+
+}  // namespace
+
+std::string explain(const sysv::SpaceCall& call, const sysv::Result& result) {
+  const int64_t error = result.value;
+  const auto [obstacle, value] =
+      *decode<sysv::Overrides>(result.data).value_or(sysv::Overrides{{"", 0}}).begin();
+  const std::string amount = amount_text(obstacle, value);
   const std::string name = fmt::format("{:?}", call.name);
   switch (-error) {
     case EINVAL:
-      if (call.name == sysv::kDefaultSpaceName) return "the default space cannot be made, changed or removed";
+      if (call.name == sysv::kDefaultSpaceName) return "the default space cannot be made, shared or removed";
       return sysv::bad_name_text(call.name);
     case ENOENT:
       if (call.verb != Verb::Enter)
@@ -30,11 +44,28 @@ std::string explain(const sysv::SpaceCall& call, int64_t error) {
       return fmt::format("{} {}, and a name with a colon needs root's `keyspan space create`",
                          warden::kNoSuchSpace, name);
     case EACCES:
+      if (call.name == sysv::kDefaultSpaceName) return "only root may change the default space";
       return fmt::format("the space {} is another user's{}", name,
                          call.verb == Verb::Enter ? ", who can let you in with `keyspan space allow`" : "");
     case EEXIST:
       return fmt::format("the space {} exists, and has another owner", name);
+    case EDOM:
+      return sysv::flaw_of(call.overrides);
+    case ERANGE:
+      return fmt::format("the owner's cap leaves the space {} a {} of at most {}: see `keyspan space cap`",
+                         name, obstacle == sysv::kMemory ? "quota" : obstacle, amount);
+    case ENOMEM:
+      return fmt::format("the cluster can keep only {} for the space {}: see `keyspan space list`", amount,
+                         name);
+    case EDQUOT:
+      return fmt::format("the space {} already uses {}, which is over that quota", name, amount);
+    case EBUSY:
+      return fmt::format("the space {} is in use: it has objects, programs or a holder", name);
+    case EINPROGRESS:
+      return fmt::format("the space {} is being restored", name);
     case EPERM:
+      if (call.verb == Verb::SetDefaults || call.verb == Verb::SetCaps)
+        return "only root may set defaults and caps";
       return "only root may make a space for another user or with a colon in its name, or name a holder";
     case E2BIG:
       return fmt::format("a space allows at most {0} users and {0} groups", sysv::kMaxSpaceGuests);
@@ -50,6 +81,8 @@ std::string explain(const sysv::SpaceCall& call, int64_t error) {
   }
 }
 
+namespace {
+
 std::vector<sysv::SpaceRecord> records_in(const sysv::Result& result) {
   return decode<std::vector<sysv::SpaceRecord>>(result.data).value_or(std::vector<sysv::SpaceRecord>());
 }
@@ -58,6 +91,7 @@ struct Contents {
   std::array<uint64_t, 3> objects{};  // by kind
   uint64_t sleepers = 0;
   uint64_t bytes = 0;
+  uint64_t counted = 0;        // against the quota
   uint32_t silent_shards = 0;  // whose pages `bytes` leaves out
   std::vector<SegmentInfo> segments;
 };
@@ -69,6 +103,8 @@ struct Report {
     Json rows = Json::array();
     for (const sysv::SpaceRecord& space : spaces) {
       const Contents& held = contents[space.id];
+      sysv::Overrides limits = space.overrides;
+      const bool has_quota = limits.erase(sysv::kMemory) != 0;
       rows.push_back({{"name", space.name},
                       {"owner", space.id == sysv::kDefaultSpace ? Json() : Json(space.owner)},
                       {"users", space.guests.users},
@@ -78,6 +114,9 @@ struct Report {
                       {"segments", held.objects[2]},
                       {"sleepers", held.sleepers},
                       {"memory_bytes", held.bytes},
+                      {"quota_bytes", has_quota ? Json(sysv::quota_of(space.overrides)) : Json()},
+                      {"quota_used_bytes", has_quota ? Json(held.counted) : Json()},
+                      {"limits", limits},
                       {"silent_shards", held.silent_shards}});
     }
     reply({{"spaces", std::move(rows)}});
@@ -97,6 +136,10 @@ void add_up(const std::shared_ptr<Report>& report, const sysv::Listing& listing)
     held.sleepers += object.sleeper_count;
     held.bytes += object.footprint;
     const auto* segment = std::get_if<sysv::SegmentStatus>(&object.detail);
+    const auto* set = std::get_if<sysv::SetStatus>(&object.detail);
+    held.counted += segment != nullptr ? sysv::quota_cost(sysv::Kind::Segment, segment->info.size)
+                    : set != nullptr   ? sysv::quota_cost(sysv::Kind::Set, set->count)
+                                       : object.footprint;
     if (segment != nullptr && (segment->atime != 0 || segment->mappings != 0))
       held.segments.push_back(segment->info);
   }
@@ -126,19 +169,41 @@ struct KeySpaces::Use {
 
   std::weak_ptr<KeySpaces*> owner;
   sysv::KeySpaceId space;
+  std::string name;
+  std::optional<Limits> published;
   uint64_t entries = 0;
 };
 
-std::shared_ptr<KeySpaces::Use> KeySpaces::count_entry(sysv::KeySpaceId space) {
+std::shared_ptr<KeySpaces::Use> KeySpaces::count_entry(sysv::KeySpaceId space, const std::string& name) {
   std::shared_ptr<Use> use = uses_[space].lock();
-  if (!use) uses_[space] = use = std::make_shared<Use>(self_, space);
+  if (!use) uses_[space] = use = std::make_shared<Use>(self_, space, name);
   ++use->entries;
+  if (!use->published) publish_limits();
   return use;
+}
+
+void KeySpaces::publish_limits() try {
+  if (const Limits limits = watch_.limits(sysv::kDefaultSpace); limits != published_) {
+    warden::publish_limits(warden::limits_folder(run_dir_), limits);
+    published_ = limits;
+  }
+  for (const auto& [space, kept] : uses_) {
+    const std::shared_ptr<Use> use = kept.lock();
+    if (const Limits limits = watch_.limits(space); limits != use->published) {
+      warden::publish_limits(warden::limits_folder(run_dir_, use->name), limits);
+      use->published = limits;
+    }
+  }
+} catch (const std::system_error& error) {
+  os::warn_sparingly(fmt::format("cannot show a key space's limits in /proc: {}", error.what()));
 }
 
 // It takes no turn, since it must not be refused.
 void KeySpaces::leave(const Use& use) {
   uses_.erase(use.space);
+  const auto is_namesake = [&](const auto& other) { return other.second.lock()->name == use.name; };
+  if (std::error_code stays; std::ranges::none_of(uses_, is_namesake))
+    std::filesystem::remove_all(warden::limits_folder(run_dir_, use.name), stays);
   const sysv::SpaceCall call{.verb = Verb::Leave, .space = use.space, .entries = use.entries};
   open_[node_.caller()->call({}, call, *this)] = [](const sysv::Result&) {};
 }
@@ -151,44 +216,55 @@ void KeySpaces::enter(pid_t runner, const std::string& name,
   // The runner is setuid, and has the caller's groups.
   ask({status->real_uid, status->effective_gid, status->groups}, call,
       [this, call, done = std::move(done)](const sysv::Result& result) {
-        if (result.value < 0) return done(absl::FailedPreconditionError(explain(call, result.value)));
+        if (result.value < 0) return done(absl::FailedPreconditionError(explain(call, result)));
         const auto space = static_cast<sysv::KeySpaceId>(result.value);
-        done(warden::KeySpace{space, call.name, count_entry(space)});
+        done(warden::KeySpace{space, call.name, count_entry(space, call.name)});
       });
 }
 
 void KeySpaces::serve(const Json& request, const programs::Peer& peer, const admin::Server::Reply& reply) {
-  static const std::map<std::string, Verb> verbs{{"create-space", Verb::Create},
-                                                 {"allow-space", Verb::Allow},
-                                                 {"remove-space", Verb::Remove},
-                                                 {"release-space", Verb::Release}};
+  static const std::map<std::string, Verb> verbs{
+      {"create-space", Verb::Create},      {"allow-space", Verb::Allow}, {"set-space", Verb::Set},
+      {"set-defaults", Verb::SetDefaults}, {"set-caps", Verb::SetCaps},  {"remove-space", Verb::Remove},
+      {"release-space", Verb::Release}};
   const sysv::Credentials who{peer.ids.uid, peer.ids.gid, peer.groups};
   const std::string command = request.at("command");
-  if (command == "list-spaces") return list(who, reply);
+  if (command == "list-spaces" || command == "list-quotas") return list(who, command == "list-quotas", reply);
   const auto verb = verbs.find(command);
   if (verb == verbs.end()) throw std::runtime_error(fmt::format("unknown command {:?}", command));
 
-  const sysv::SpaceCall call{
+  sysv::SpaceCall call{
       verb->second,
       request.at("name"),
       request.value("owner", who.uid),
       {request.value("users", std::vector<uint32_t>()), request.value("groups", std::vector<uint32_t>())},
       request.value("holder", "")};
+  call.overrides = request.value("settings", sysv::Overrides());
+  call.resets = request.value("reset", false);
   ask(who, call, [call, reply, if_exists = request.value("if_exists", false)](const sysv::Result& result) {
     const bool failed = result.value < 0 && !(if_exists && result.value == -ENOENT);
-    reply(failed ? Json{{"error", explain(call, result.value)}} : Json::object());
+    if (failed) return reply({{"error", explain(call, result)}});
+    const std::optional<sysv::SitePolicy> policy = decode<sysv::SitePolicy>(result.data);
+    reply(policy ? Json{{"defaults", policy->defaults}, {"caps", policy->caps}} : Json::object());
   });
 }
 
-void KeySpaces::list(const sysv::Credentials& who, const admin::Server::Reply& reply) {
+// A list of quotas counts no pages, and costs nothing if there are none.
+void KeySpaces::list(const sysv::Credentials& who, bool only_quotas, const admin::Server::Reply& reply) {
+  const auto lacks_quota = [](const auto& space) { return sysv::quota_of(space.overrides) == 0; };
+  if (only_quotas && std::ranges::all_of(watch_.spaces() | std::views::values, lacks_quota))
+    return reply({{"spaces", Json::array()}});
   const auto report = std::make_shared<Report>(reply, listings_.take(who.uid));
-  if (!report->turn) throw std::runtime_error(explain({}, -EAGAIN));
-  ask(who, {Verb::List}, [this, report](const sysv::Result& result) {
-    if (result.value < 0) return report->reply({{"error", explain({}, result.value)}});
+  if (!report->turn) throw std::runtime_error(explain({}, {-EAGAIN}));
+  ask(who, {Verb::List}, [=, this](const sysv::Result& result) {
+    if (result.value < 0) return report->reply({{"error", explain({}, result)}});
     report->spaces = records_in(result);
-    report->spaces.insert(report->spaces.begin(), {.name = std::string(sysv::kDefaultSpaceName)});
-    node_.caller()->inspect_in_parts({sysv::Scope::View::Outlines}, std::bind_front(add_up, report),
-                                     [this, report] { measure(node_.cache(), report); });
+    report->spaces.insert(report->spaces.begin(), {.name = std::string(sysv::kDefaultSpaceName),
+                                                   .overrides = watch_.overrides(sysv::kDefaultSpace)});
+    if (only_quotas) std::erase_if(report->spaces, lacks_quota);
+    node_.caller()->inspect_in_parts(
+        {sysv::Scope::View::Outlines}, std::bind_front(add_up, report),
+        [=, this] { only_quotas ? report->finish_one() : measure(node_.cache(), report); });
   });
 }
 

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "admin/server.h"
+#include "agent/space_watch.h"
 #include "agent/turns.h"
 #include "node/node.h"
 #include "programs/credentials.h"
@@ -14,13 +15,20 @@
 
 namespace keyspan::agent {
 
+// For the user whose request the directory has refused.
+std::string explain(const sysv::SpaceCall& call, const sysv::Result& result);
+
 // Takes users' requests about key spaces to the cluster, for one incarnation.
 class KeySpaces final : sysv::Waiter {
  public:
   using Json = admin::Server::Json;
   using Names = std::map<sysv::KeySpaceId, std::string>;
 
-  explicit KeySpaces(node::Node& node) : node_(node) {}
+  KeySpaces(node::Node& node, const SpaceWatch& watch, std::filesystem::path run_dir)
+      : node_(node), watch_(watch), run_dir_(std::move(run_dir)) {}
+
+  // Brings up to date what this node's programs see in /proc/sys/kernel.
+  void publish_limits();
 
   // For the user who started this `keyspan run`. An error's message is for that user.
   void enter(pid_t runner, const std::string& name,
@@ -37,15 +45,18 @@ class KeySpaces final : sysv::Waiter {
 
   struct Use;
 
-  std::shared_ptr<Use> count_entry(sysv::KeySpaceId space);
+  std::shared_ptr<Use> count_entry(sysv::KeySpaceId space, const std::string& name);
   void leave(const Use& use);
   void ask(sysv::Credentials who, sysv::SpaceCall call, Done done);
-  void list(const sysv::Credentials& who, const admin::Server::Reply& reply);
+  void list(const sysv::Credentials& who, bool only_quotas, const admin::Server::Reply& reply);
 
   void on_result(sysv::CallId call, sysv::Result result) override { open_.extract(call).mapped()(result); }
   bool can_claim(sysv::CallId /*call*/) override { return false; }
 
   node::Node& node_;
+  const SpaceWatch& watch_;
+  const std::filesystem::path run_dir_;
+  Limits published_ = node_.map().settings.limits;  // of the default space
   absl::flat_hash_map<sysv::CallId, Done> open_;
   absl::flat_hash_map<sysv::KeySpaceId, std::weak_ptr<Use>> uses_;
   const std::shared_ptr<KeySpaces*> self_ = std::make_shared<KeySpaces*>(this);

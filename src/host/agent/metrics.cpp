@@ -29,6 +29,23 @@ ClientMetric call_times(const std::string& call, const admin::Json& times) {
   return metric;
 }
 
+// They take a look at every shard, so one node reports them for all. A silent shard must not cost it its
+// other metrics.
+std::vector<MetricFamily> quota_metrics(const std::filesystem::path& run_dir) try {
+  const admin::Json answer =
+      admin::ask_agent(run_dir, {{"command", "list-quotas"}}, std::chrono::seconds(3), admin::kUsersSocket);
+  std::vector<MetricFamily> families;
+  for (const std::string name : {"quota_bytes", "quota_used_bytes"}) {
+    MetricFamily family{"keyspan_space_" + name, "", MetricType::Gauge};
+    for (const admin::Json& space : answer.at("spaces"))
+      family.metric.push_back({.label = {{"space", space.at("name")}}, .gauge = {space.at(name)}});
+    if (!family.metric.empty()) families.push_back(std::move(family));
+  }
+  return families;
+} catch (const std::exception&) {
+  return {};
+}
+
 class Source final : public prometheus::Collectable {
  public:
   explicit Source(std::filesystem::path run_dir) : run_dir_(std::move(run_dir)) {}
@@ -48,6 +65,8 @@ class Source final : public prometheus::Collectable {
     for (const auto& [name, value] : activity.at("gauges").items()) {
       families.push_back({"keyspan_" + name, "", MetricType::Gauge, {{.gauge = {value}}}});
     }
+    if (activity.at("speaks_for_cluster"))
+      std::ranges::move(quota_metrics(run_dir_), std::back_inserter(families));
     return families;
   } catch (const std::exception&) {
     return {};

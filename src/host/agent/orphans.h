@@ -23,6 +23,9 @@ class Orphans {
   // This node's answer to the question "orphans".
   Json attached_here();
 
+  // True on one node of the cluster.
+  bool is_in_charge() const;
+
  private:
   // One look. It ends when nothing refers to it any more.
   struct Round {
@@ -31,7 +34,6 @@ class Orphans {
     std::set<pages::SegmentId> attached;
   };
 
-  bool is_in_charge() const;
   void on_answers(const std::shared_ptr<Round>& round, const Json& answers);
 
   node::Node& node_;

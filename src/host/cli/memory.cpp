@@ -23,6 +23,12 @@ std::string memory_cell(const Json& memory, const Json& name) {
                      node->at("room_bytes").get<int64_t>() >> 20);
 }
 
+std::string quota_cell(const Json& space) {
+  if (space.at("quota_bytes").is_null()) return "-";
+  return fmt::format("{:.1f}/{:.1f}", space.at("quota_used_bytes").get<double>() / (1 << 20),
+                     space.at("quota_bytes").get<double>() / (1 << 20));
+}
+
 int64_t refused_copies(const Json& memory) {
   int64_t copies = 0;
   for (const Json& node : memory) copies += node.at("refused_copies").get<int64_t>();

@@ -19,4 +19,7 @@ int64_t refused_copies(const Json& memory);
 // Says nothing unless memory is short.
 void print_memory(const Json& memory);
 
+// A listed key space's use of its quota, in MB, or "-" if it has none.
+std::string quota_cell(const Json& space);
+
 }  // namespace keyspan::cli

@@ -1,12 +1,16 @@
-// keyspan space: lists, makes, shares and removes key spaces. Any user may; the cluster checks who asks.
+// keyspan space: lists, makes, sets, shares and removes key spaces. Any user may; the cluster checks who
+// asks.
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <grp.h>
 #include <pwd.h>
 
 #include "cli/commands.h"
+#include "cli/memory.h"
 #include "cli/table.h"
 #include "cli/target.h"
+#include "sysv/keyspaces/space_settings.h"
 
 namespace keyspan::cli {
 namespace {
@@ -21,6 +25,9 @@ struct Options {
   std::string holder;
   std::vector<std::string> users;
   std::vector<std::string> groups;
+  std::optional<std::string> memory;
+  std::vector<std::string> limits;
+  bool reset = false;
   bool nobody = false;
   bool if_exists = false;
   bool json = false;
@@ -44,6 +51,45 @@ uint32_t user_id(const std::string& user) {
 uint32_t group_id(const std::string& name) {
   const group* entry = getgrnam(name.c_str());
   return entry != nullptr ? entry->gr_gid : number_in(name, "group");
+}
+
+// A whole number, perhaps with K, M, G or T for powers of 1,024.
+uint64_t amount_in(const std::string& text) {
+  const size_t unit =
+      text.empty() ? std::string_view::npos : std::string_view("KMGT").find(absl::ascii_toupper(text.back()));
+  const unsigned shift = unit == std::string_view::npos ? 0 : 10 * (unit + 1);
+  uint64_t count = 0;
+  if (!absl::SimpleAtoi(text.substr(0, text.size() - (shift != 0 ? 1 : 0)), &count) ||
+      count > UINT64_MAX >> shift)
+    throw std::runtime_error(
+        fmt::format("{:?} is no amount: give a whole number, perhaps with K, M, G or T", text));
+  return count << shift;
+}
+
+sysv::Overrides settings_in(const Options& options) {
+  sysv::Overrides settings;
+  for (const std::string& limit : options.limits) {
+    const size_t sign = limit.find('=');
+    if (sign == std::string::npos || limit.substr(0, sign) == sysv::kMemory)
+      throw std::runtime_error(fmt::format("{:?} sets no limit: write it like msgmnb=1M", limit));
+    settings[limit.substr(0, sign)] = amount_in(limit.substr(sign + 1));
+  }
+  if (options.memory == "none") {
+    settings[sysv::kMemory] = 0;
+  } else if (options.memory) {
+    settings[sysv::kMemory] = amount_in(*options.memory);
+    if (sysv::quota_of(settings) == 0)
+      throw std::runtime_error("a quota cannot be 0; `--memory none` ends one");
+  }
+  if (const std::string flaw = sysv::flaw_of(settings); !flaw.empty()) throw std::runtime_error(flaw);
+  return settings;
+}
+
+std::string settings_text(const Json& settings) {
+  std::vector<std::string> words;
+  for (const auto& [name, value] : settings.items())
+    words.push_back(printable(name) + "=" + printable(value));
+  return fmt::format("{}", fmt::join(words, ","));
 }
 
 std::string user_text(const Json& uid) {
@@ -80,6 +126,18 @@ void list(const Options& options) {
                printable(space.at("sleepers")), memory_text(space), guests_text(space)});
   }
   table.print();
+  Table settings({"SPACE", "QUOTA MB", "LIMITS"});
+  const auto has_settings = [](const Json& space) {
+    return !space.at("quota_bytes").is_null() || !space.at("limits").empty();
+  };
+  for (const Json& space : spaces) {
+    if (has_settings(space))
+      settings.add({printable(space.at("name")), quota_cell(space), settings_text(space.at("limits"))});
+  }
+  if (std::ranges::any_of(spaces, has_settings)) {
+    fmt::print("\n");
+    settings.print();
+  }
   if (std::ranges::any_of(spaces, is_partly_counted))
     fmt::print("\n+ leaves out the pages of shards that did not answer in time; see `keyspan status`.\n");
 }
@@ -88,7 +146,31 @@ void create(const Options& options) {
   options.ask({{"command", "create-space"},
                {"name", options.name},
                {"holder", options.holder},
+               {"settings", settings_in(options)},
                {"owner", options.owner ? user_id(*options.owner) : geteuid()}});
+}
+
+Json change(const Options& options, const char* command) {
+  return options.ask({{"command", command},
+                      {"name", options.name},
+                      {"owner", options.owner ? user_id(*options.owner) : sysv::SitePolicy::kEveryUser},
+                      {"settings", settings_in(options)},
+                      {"reset", options.reset}});
+}
+
+void set(const Options& options) { change(options, "set-space"); }
+
+void defaults(const Options& options) {
+  const Json settings = change(options, "set-defaults").at("defaults");
+  fmt::print("{}\n", settings.empty() ? "there are no defaults" : settings_text(settings));
+}
+
+void cap(const Options& options) {
+  const Json caps = change(options, "set-caps").at("caps");
+  Table table({"USER", "CAPS"});
+  for (const Json& row : caps)
+    table.add({row[0] == sysv::SitePolicy::kEveryUser ? "(each)" : user_text(row[0]), settings_text(row[1])});
+  table.print();
 }
 
 void allow(const Options& options) {
@@ -113,13 +195,13 @@ void release(const Options& options) {
 
 void add_space(CLI::App& keyspan) {
   auto options = std::make_shared<Options>();
-  CLI::App* space = keyspan.add_subcommand("space", "List, make, share or remove key spaces");
+  CLI::App* space = keyspan.add_subcommand("space", "List, make, set, share, save or remove key spaces");
   options->target.add_options(*space);
   space->require_subcommand(1);
   const auto add = [&](const char* name, const char* help, void (*action)(const Options&)) {
     CLI::App* command = space->add_subcommand(name, help)->fallthrough();
     command->callback([options, action] { action(*options); });
-    if (action != list)
+    if (action != list && action != defaults && action != cap)
       command->add_option("name", options->name, "The space")->required()->check(space_name());
     return command;
   };
@@ -129,6 +211,23 @@ void add_space(CLI::App& keyspan) {
       "create", "Make a space, unless its owner has it already. `keyspan run --space` does this too", create);
   creation->add_option("--owner", options->owner, "For root: whose it is");
   creation->add_option("--holder", options->holder, "For root: hold it in this name, until `release`");
+  const auto add_settings = [&](CLI::App* command, const char* memory) {
+    command->add_option("--memory", options->memory, memory)->type_name("SIZE");
+    command->add_option("--limit", options->limits, "A System V limit, such as msgmnb=1M; may be repeated")
+        ->type_name("NAME=VALUE")
+        ->delimiter(',')
+        ->allow_extra_args(false);
+    if (command != creation) command->add_flag("--reset", options->reset, "First forget what was set before");
+    return command;
+  };
+  constexpr char kQuota[] = "Its quota, which the cluster keeps free for it, such as 200G; or none";
+  add_settings(creation, kQuota);
+  add_settings(add("set", "Change a space's quota or limits at once", set)->add_option_group("What"), kQuota)
+      ->require_option(1, 0);
+  add_settings(add("defaults", "Show, or as root set, what each new space starts with", defaults), kQuota);
+  add_settings(add("cap", "Show, or as root set, the most that a user may choose", cap),
+               "What the quotas of one user's spaces may add up to; or none")
+      ->add_option("--user", options->owner, "Whose caps (default: each user's)");
   CLI::App* guests =
       add("allow", "Say who else may enter, in place of those so far", allow)->add_option_group("Who");
   guests->add_option("--users", options->users, "Names or ids, with commas")

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "cli/commands.h"
+#include "cli/memory.h"
 #include "cli/pages.h"
 #include "cli/table.h"
 #include "cli/target.h"
@@ -135,7 +136,31 @@ void print(const Json& top) {
     if (table != &calls) fmt::print("\n");
     table->print();
   }
+  if (!top.at("quotas").empty()) {
+    Table quotas({"SPACE", "QUOTA MB"});
+    for (const Json& space : top.at("quotas")) quotas.add({printable(space.at("name")), quota_cell(space)});
+    fmt::print("\n");
+    quotas.print();
+  }
   print_pages(top.at("pages"));
+}
+
+// The fullest first. The rest of the view is of use even while the spaces' shard is lost.
+Json ask_quotas(const std::filesystem::path& agent) try {
+  const Json answer =
+      ask_agent(agent, {{"command", "list-quotas"}}, std::chrono::seconds(10), admin::kUsersSocket);
+  std::vector<Json> rows;
+  for (const Json& space : answer.at("spaces")) {
+    Json& row = rows.emplace_back();
+    for (const char* field : {"name", "quota_bytes", "quota_used_bytes"}) row[field] = space.at(field);
+  }
+  std::ranges::stable_sort(rows, std::greater(), [](const Json& row) {
+    return row.at("quota_used_bytes").get<double>() / row.at("quota_bytes").get<double>();
+  });
+  rows.resize(std::min(rows.size(), kRows));
+  return rows;
+} catch (const std::runtime_error&) {
+  return Json::array();
 }
 
 void show_top(const Options& options) {
@@ -147,6 +172,7 @@ void show_top(const Options& options) {
     Sample after(agent);
     Json top = compare(before, after);
     top["pages"] = ask_pages(agent, kBriefPatience);
+    top["quotas"] = ask_quotas(agent);
     before = std::move(after);
     if (options.json) return fmt::print("{}\n", top.dump(2));
     if (live) fmt::print("\033[H\033[J");

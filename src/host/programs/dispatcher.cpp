@@ -30,7 +30,7 @@ Dispatcher::Dispatcher(os::EventLoop& loop, sysv::Caller& caller, Lives& lives, 
       clock_(loop.clock()),
       caller_(caller),
       lives_(lives),
-      limits_(call_limits(limits)),
+      limits_of_([limits](sysv::KeySpaceId) { return limits; }),
       call_file_(loop, *this),
       node_proc_(node_proc),
       greet_newcomers_(std::move(greet_newcomers)),
@@ -41,11 +41,19 @@ Dispatcher::Dispatcher(os::EventLoop& loop, sysv::Caller& caller, Lives& lives, 
 Thread* Dispatcher::seat(Process& process, pid_t host_tid, int32_t tid, Rights rights, Intent intent) {
   dismiss({process.id, host_tid});
   for (int i = 0; i < 4; ++i) sweep_one();  // faster than threads can come and go
-  Thread* thread = thread_table_.add(process, host_tid, tid, std::move(rights), limits_.capacity);
+  Thread* thread =
+      thread_table_.add(process, host_tid, tid, std::move(rights), call_limits(limits_of_(process.space)));
   if (thread == nullptr) return nullptr;
   thread->slot->announce(intent);
   precedence_.note(*thread, clock_.now());
   return thread;
+}
+
+void Dispatcher::set_limits(std::function<Limits(sysv::KeySpaceId)> limits_of) {
+  limits_of_ = std::move(limits_of);
+  for (const auto& [key, thread] : thread_table_.threads()) {
+    if (thread->limits != call_limits(limits_of_(thread->process.space))) thread->slot->outdated.store(1);
+  }
 }
 
 void Dispatcher::dismiss(const Key& key) {
@@ -236,7 +244,8 @@ void Dispatcher::give_overflow(Thread& thread, const Frame& frame) {
 }
 
 void Dispatcher::forward(Thread& thread, const Frame& frame) {
-  std::optional<sysv::Request> request = to_request(frame, {thread.slot->data(), limits_.capacity}, limits_);
+  std::optional<sysv::Request> request =
+      to_request(frame, {thread.slot->data(), thread.limits.capacity}, thread.limits);
   if (!request) return finish(thread, -EINVAL);
   if (thread.has_undo_list && sysv::uses_undo(*request)) {
     os::tell_briefly(thread.process.pidfd.get(),

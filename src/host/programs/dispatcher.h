@@ -18,7 +18,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   // Gives a thread a new slot, in place of any that it had. Null if that would pass a limit.
   Thread* seat(Process& process, pid_t host_tid, int32_t tid, Rights rights, Intent intent);
   const CallFile& call_file() const { return call_file_; }
-  const CallLimits& limits() const { return limits_; }
+  void set_limits(std::function<Limits(sysv::KeySpaceId)> limits_of);
 
   // As os::Task's.
   bool poll();
@@ -109,7 +109,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   const Clock& clock_;
   sysv::Caller& caller_;
   Lives& lives_;
-  const CallLimits limits_;
+  std::function<Limits(sysv::KeySpaceId)> limits_of_;
   CallFile call_file_;
   const int node_proc_;
   std::function<bool()> greet_newcomers_;  // true if there were any

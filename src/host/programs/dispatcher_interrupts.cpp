@@ -134,7 +134,7 @@ bool Dispatcher::rejoin(Thread& thread, const Ioctl& ioctl) {
 size_t Dispatcher::digest_of(const Thread& thread) const {
   const Frame frame = thread.slot->frame;
   const absl::string_view data(reinterpret_cast<const char*>(thread.slot->data()),
-                               std::min(frame.length, limits_.capacity));
+                               std::min(frame.length, thread.limits.capacity));
   return absl::HashOf(frame.op, frame.id, frame.flags, frame.value, frame.size, data);
 }
 

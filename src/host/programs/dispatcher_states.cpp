@@ -38,7 +38,7 @@ void Dispatcher::check_sleep(int32_t tid, std::function<void(bool)> done) {
     return done(thread->slot->intended_since.load() == 0 && std::ranges::none_of(arrivals_, is_its));
   }
   const sysv::CallId call = thread->call->id;
-  if (call == 0 || !may_block(*thread->slot, thread->call->op, limits_)) return done(false);
+  if (call == 0 || !may_block(*thread->slot, thread->call->op, thread->limits)) return done(false);
 
   const uint64_t check = ++last_serial_;
   sleep_checks_[check] = {clock_.now() + kLongestCheck, std::move(done)};

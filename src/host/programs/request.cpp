@@ -48,7 +48,8 @@ std::optional<sysv::Request> plain(std::span<const std::byte> input) {
 }  // namespace
 
 CallLimits call_limits(const Limits& limits) {
-  const size_t capacity = std::max({limits.msgmax + sizeof(long), limits.semmsl * sizeof(uint16_t),
+  constexpr size_t kLargestSet = 65536;  // it may be older than a lower semmsl
+  const size_t capacity = std::max({limits.msgmax + sizeof(long), kLargestSet * sizeof(uint16_t),
                                     limits.semopm * sizeof(sembuf), kLargestStatus});
   return {.semopm = limits.semopm, .msgmax = limits.msgmax, .capacity = capacity};
 }

@@ -139,7 +139,7 @@ void Server::Parts::greet(int socket, const Hello& hello) {
                     kMaxSlotsPerProcess, kMaxSlotsPerUser, kMaxSlots));
   }
   const os::Fd slot = thread->slot.take_descriptor();
-  Door::welcome(socket, {.limits = dispatcher.limits(), .first_pid = pids.first, .pid_count = pids.count},
+  Door::welcome(socket, {.limits = thread->limits, .first_pid = pids.first, .pid_count = pids.count},
                 std::array{slot.get(), exit_words.descriptor()});
 }
 
@@ -225,6 +225,10 @@ void Server::when_settled(std::function<void()> done) {
 
 void Server::check_sleep(int32_t tid, std::function<void(bool)> done) {
   parts_->dispatcher.check_sleep(tid, std::move(done));
+}
+
+void Server::set_limits(std::function<Limits(sysv::KeySpaceId)> limits_of) {
+  parts_->dispatcher.set_limits(std::move(limits_of));
 }
 
 void Server::set_frozen(bool frozen) { parts_->dispatcher.set_frozen(frozen); }

@@ -166,6 +166,9 @@ class Server {
   // Tell it of each freeze and thaw: the freezer disturbs a sleeping call just as SIGSTOP does.
   void set_frozen(bool frozen);
 
+  // Call it whenever a key space's limits have changed. Until then all have the cluster's.
+  void set_limits(std::function<Limits(sysv::KeySpaceId)> limits_of);
+
   // Says whether the programs are frozen now. An agent that has stalled may hear of that after an offer.
   void set_freeze_probe(std::function<bool()> probe);
 

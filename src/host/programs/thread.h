@@ -49,13 +49,17 @@ struct Thread {
     sysv::Result result;
   };
 
-  Thread(Process& owner, pid_t tid, size_t capacity)
-      : process(owner), host_tid(tid), slot("keyspan-slot", sizeof(Slot) + capacity) {}
+  Thread(Process& owner, pid_t tid, const CallLimits& own_limits)
+      : process(owner),
+        host_tid(tid),
+        limits(own_limits),
+        slot("keyspan-slot", sizeof(Slot) + limits.capacity) {}
 
   void set_rights(Rights rights);
 
   Process& process;
   const pid_t host_tid;
+  const CallLimits limits;
   SharedMemory<Slot> slot;
   uint32_t payer = 0;  // the user whose slots it counts among
   sysv::Subject subject;

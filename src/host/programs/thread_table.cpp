@@ -20,12 +20,13 @@ void Thread::set_rights(Rights rights) {
   has_user_namespace = rights.has_user_namespace;
 }
 
-Thread* ThreadTable::add(Process& process, pid_t host_tid, int32_t tid, Rights rights, size_t capacity) {
+Thread* ThreadTable::add(Process& process, pid_t host_tid, int32_t tid, Rights rights,
+                         const CallLimits& limits) {
   const uint32_t user = rights.credentials.uid;
   if (threads_.size() >= kMaxSlots || value_or_zero(slots_per_process_, process.id) >= kMaxSlotsPerProcess ||
       value_or_zero(slots_per_user_, user) >= kMaxSlotsPerUser)
     return nullptr;
-  auto thread = std::make_unique<Thread>(process, host_tid, capacity);
+  auto thread = std::make_unique<Thread>(process, host_tid, limits);
   thread->payer = user;
   thread->subject = {.pid = process.pid, .tid = tid};
   thread->set_rights(std::move(rights));

@@ -12,7 +12,7 @@ class ThreadTable {
   using Key = std::pair<ProcessId, pid_t>;  // and the host tid
 
   // Null if that would pass a limit.
-  Thread* add(Process& process, pid_t host_tid, int32_t tid, Rights rights, size_t capacity);
+  Thread* add(Process& process, pid_t host_tid, int32_t tid, Rights rights, const CallLimits& limits);
   void remove(const Key& key);
 
   size_t size() const { return threads_.size(); }

@@ -16,10 +16,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// A program may read the file meanwhile, so it is never empty.
 void write_limit(const fs::path& path, const std::string& text) {
   const std::string failure = fmt::format("cannot write {:?}", path.string());
-  const os::Fd file(os::must(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644), failure));
+  const os::Fd file(os::must(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644), failure));
   os::must(write(file.get(), text.data(), text.size()), failure);
+  if (fs::file_size(path) > text.size()) fs::resize_file(path, text.size());
 }
 
 void write_limits(const fs::path& directory, const Limits& limits) {
@@ -66,11 +68,14 @@ void enter_empty_ipc_namespace() {
   leave_no_room();
 }
 
-void publish_limits(const fs::path& run_dir, const Limits& limits) {
-  const fs::path directory = run_dir / kLimitsDirectory;
-  fs::create_directory(directory);
-  write_limits(directory, limits);
-  for (const auto& file : fs::directory_iterator(directory))
+fs::path limits_folder(const fs::path& run_dir, const std::string& space) {
+  return space.empty() ? run_dir / kLimitsDirectory : run_dir / kSpacesLimits / space;
+}
+
+void publish_limits(const fs::path& folder, const Limits& limits) {
+  fs::create_directories(folder);
+  write_limits(folder, limits);
+  for (const auto& file : fs::directory_iterator(folder))
     chmod(file.path().c_str(), 0644);  // whatever the umask
 }
 

@@ -11,6 +11,9 @@ namespace keyspan::warden {
 void enter_empty_ipc_namespace();
 
 // Writes the files that programs see in place of the sealed namespace's /proc/sys/kernel limits.
-void publish_limits(const std::filesystem::path& run_dir, const Limits& limits);
+void publish_limits(const std::filesystem::path& folder, const Limits& limits);
+
+// Where a key space has them. The default's name is empty.
+std::filesystem::path limits_folder(const std::filesystem::path& run_dir, const std::string& space = {});
 
 }  // namespace keyspan::warden

@@ -150,7 +150,7 @@ class Warden::Impl {
     fmt::format_to(control_->group_name.data(), "keyspan-{:08x}{:08x}", random(), random());
 
     enter_empty_ipc_namespace();
-    publish_limits(run_dir, settings.limits);
+    publish_limits(limits_folder(run_dir), settings.limits);
     guards_.emplace(loop, *control_, std::bind_front(&Impl::on_exit, this));
     guards_->wait_until_ready();
     first_processes_ = {pid_of(control_->init), pid_of(control_->reaper)};

@@ -234,7 +234,7 @@ class TestCluster : public Clock {
       previews.emplace_back(to, notice);
       notify(to, std::move(notice));
     }
-    void charge(Uid, int64_t bytes) override { charged += bytes; }
+    void charge(Account, int64_t bytes) override { charged += bytes; }
     std::vector<std::pair<Origin, Bytes>> notices;
     std::vector<std::pair<Origin, Bytes>> previews;
     int64_t charged = 0;

@@ -11,6 +11,7 @@
 #include "base/planted_bug.h"
 #include "base/probe.h"
 #include "sysv/address.h"
+#include "sysv/keyspaces/space_errands.h"
 #include "sysv/keyspaces/space_sweep.h"
 #include "sysv/quota/quota_server.h"
 #include "sysv/rules.h"
@@ -244,6 +245,8 @@ void Caller::on_notice(ShardId shard, const Bytes& notice) {
       port_.submit(shard, encode_command(Swept{space}));
     });
   }
+  if (const auto* config = std::get_if<SpaceConfig>(&decoded->body))
+    return spread_config(*config, port_, gatherer_, ++last_id_);
   if (std::holds_alternative<Remind>(decoded->body))
     return remind_of_removals(shard, port_, gatherer_, ++last_id_);
   if (const auto* ask = std::get_if<AskAttachers>(&decoded->body))
@@ -261,6 +264,7 @@ void Caller::on_notice(ShardId shard, const Bytes& notice) {
                  [&](Removed&) { finish(call, {-EIDRM, {}, {}}); },
                  [&](NeedPermit& need) { on_permit_needed(call, std::move(need)); },
                  [&](Verdict& verdict) { on_verdict(call, verdict); },
+                 [&](NeedMemory& need) { on_memory_needed(shard, std::move(need)); },
                  [](auto&) {},
              },
              decoded->body);
@@ -420,6 +424,22 @@ void Caller::on_verdict(CallId call, const Verdict& verdict) {
     admit.recounted = true;
     admit.lasting = lasting_usage(std::exchange(recounted.creation->recount, tallies), tallies);
     submit(recounted, recounted.creation->quota_server, std::move(admit));
+  });
+}
+
+void Caller::on_memory_needed(ShardId home, NeedMemory need) {
+  calls_.at(need.call.id).shard.reset();
+  const Borrow borrow{++last_id_, need.call.subject.credentials.space, need.bytes};
+  borrow_memory(borrow, home, port_, gatherer_, [this, call = std::move(need.call)](bool refused) {
+    Pending& pending = calls_.at(call.id);
+    if (pending.creation == nullptr) {
+      if (refused) return finish(call.id, {-ENOMEM, {}, {}});
+      check_after_wait(call);
+      return send_home(call);
+    }
+    // Only the home can refuse it, since the key may have an object by now.
+    if (refused) pending.creation->invoke.permit = {call.permit ? call.permit->ticket : 0, ENOMEM};
+    resubmit_creation(pending);
   });
 }
 

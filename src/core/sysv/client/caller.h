@@ -204,6 +204,7 @@ class Caller final : public ShardClient {
   void on_question(ShardId shard, const Question& question);
   void on_permit_needed(CallId call, NeedPermit need);
   void on_verdict(CallId call, const Verdict& verdict);
+  void on_memory_needed(ShardId home, NeedMemory need);
   void return_with_permit(Pending& pending, int error, const Usage& loan = {});
   void resubmit_creation(Pending& pending);
   bool go_round(Pending& pending, ShardId lost);

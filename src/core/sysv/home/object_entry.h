@@ -67,11 +67,12 @@ struct ObjectEntry {
     }
   }
 
-  // An estimate that every build shares, which sizeof is not.
   void charge(const StepContext& context) {
-    int64_t bytes = 1024;
+    int64_t bytes = kBytesPerObject;
     if constexpr (Object::kKind != Kind::Segment) bytes += object.footprint();
-    context.step.settle(object.header.cuid, charged, removed ? 0 : bytes);
+    context.step.settle(object.header.account(), charged, removed ? 0 : bytes);
+    const uint64_t cost = Object::kKind == Kind::Queue ? bytes : quota_cost(Object::kKind, object.size());
+    context.spaces.settle(object.header.space, counted, removed ? 0 : cost);
     if constexpr (kIsSet) {
       for (const auto& [user, lists] : object.semaphores().openers()) lists_charged.try_emplace(user);
       for (auto& [user, paid] : lists_charged)
@@ -87,14 +88,15 @@ struct ObjectEntry {
   }
 
   Object object;
-  int64_t charged = 0;  // to its creator
+  int64_t charged = 0;   // to its creator
+  uint64_t counted = 0;  // against its space's quota
   absl::btree_map<Uid, int64_t> lists_charged;
   std::list<Task> backlog;  // empty unless some node's word is awaited
   uint32_t undos_waiting = 0;
   RunOrder order;
   bool removed = false;  // only within a step
 
-  KS_FIELDS(object, charged, lists_charged, backlog, undos_waiting, order)
+  KS_FIELDS(object, charged, counted, lists_charged, backlog, undos_waiting, order)
 };
 
 }  // namespace keyspan::sysv

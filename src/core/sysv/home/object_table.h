@@ -102,7 +102,7 @@ class ObjectTable {
 
   void survey(const Origin& from, const Survey& survey, const StepContext& context) {
     if (survey.hold != Survey::Hold::None) {
-      if (survey.hold != Survey::Hold::Drop) context.tell(from, survey.call, tally(survey));
+      if (survey.hold != Survey::Hold::Drop) context.tell(from, survey.call, tally(survey, context));
       return go_on(standstill_.on_survey(from, survey, context), context);
     }
     if (Registry* registry = survey.recalls ? registry_of(survey.space) : nullptr) registry->recall_quota();
@@ -114,7 +114,7 @@ class ObjectTable {
       }
     }
     if (!inquiry_.hold_command({from, survey, inquiry_.stamp()}, std::move(demand), context))
-      context.tell(from, survey.call, tally(survey));
+      context.tell(from, survey.call, tally(survey, context));
   }
 
   void set_standing(const Origin& origin, Standing standing, const StepContext& context) {
@@ -146,10 +146,13 @@ class ObjectTable {
     if (Entry* entry = find(news.segment, false)) entry->object.hear(from, news, context);
   }
 
-  Tally tally(const Survey& survey) const {
+  // The space's limits have changed, so nothing is created without the quota server's word.
+  void recall_quota(KeySpaceId space) { registry_of(space)->recall_quota(); }
+
+  Tally tally(const Survey& survey, const StepContext& context) const {
     const auto registry = registries_.find(survey.space);
-    if (registry == registries_.end()) return blank_.tally();
-    Tally tally = registry->second.tally();
+    Tally tally = (registry == registries_.end() ? blank_ : registry->second).tally();
+    tally.limits = context.spaces.own_limits(survey.space);
     if constexpr (Object::kKind == Kind::Queue) {
       for (const auto& [id, entry] : entries_) {
         if (entry.object.header.space != survey.space) continue;
@@ -310,7 +313,7 @@ class ObjectTable {
       const auto& waiting = std::get<Inquiry::HeldCommand>(held);
       const auto& [from, command, entered] = waiting;
       if (const auto* survey = std::get_if<Survey>(&command)) {
-        context.tell(from, survey->call, tally(*survey));
+        context.tell(from, survey->call, tally(*survey, context));
       } else if (Entry* entry = find(std::get<Update>(command).object, false)) {
         if (!inquiry_.bar_interrupt(waiting, context))
           apply(*entry, from, std::get<Update>(command), context);

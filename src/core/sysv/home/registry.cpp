@@ -29,6 +29,9 @@ Registry::Registry(const Birth& birth, const Usage& limit)
       quota_(birth.lost_at == 0 ? standard_loan(limit, birth.settings.object_shards) : Usage()) {}
 
 std::vector<Call> Registry::get(Call call, const Objects& objects, const StepContext& context) {
+  // Before the creation is closed, so that its rivals wait on.
+  if (would_create(call, context) && !context.affords(call, quota_cost(get_of(call).kind, get_of(call).size)))
+    return {};
   auto own = call.permit ? creations_.find(call.permit->ticket) : creations_.end();
   const bool permitted =
       own != creations_.end() && own->second.creator == call.from && own->second.call == call.id;
@@ -94,6 +97,12 @@ void Registry::take_loan(const QuotaPermit& permit, const Usage& cost) {
   quota_ = Usage::larger(usage_, quota_) + cost + permit.loan;
 }
 
+bool Registry::would_create(const Call& call, const StepContext& context) const {
+  const Credentials& who = call.subject.credentials;
+  return may_create(call.request) && !id_of(get_of(call).key) && !(call.permit && call.permit->error != 0) &&
+         creation_error(get_of(call), who, context.spaces.limits(who.space)) == 0;
+}
+
 void Registry::look_up_or_create(Call call, bool permitted, const Objects& objects,
                                  const StepContext& context) {
   const Get& get = get_of(call);
@@ -107,8 +116,9 @@ void Registry::look_up_or_create(Call call, bool permitted, const Objects& objec
     return context.reply(call, permits(*header, who, get.flags & kAccessBits) ? header->id : -EACCES);
   }
   if (get.key != IPC_PRIVATE && (get.flags & IPC_CREAT) == 0) return context.reply(call, -ENOENT);
-  if (const int error = creation_error(get, who, context.limits)) return context.reply(call, -error);
-  if (!context.step.admits(who.uid)) return context.reply(call, -ENOMEM);
+  if (const int error = creation_error(get, who, context.spaces.limits(who.space)))
+    return context.reply(call, -error);
+  if (!context.step.admits(account_of(who.uid, who.space))) return context.reply(call, -ENOMEM);
   // If the key's creation is already with the quota server, a second would count twice for a while.
   const Usage cost = cost_of(get);
   const bool allowed =

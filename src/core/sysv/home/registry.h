@@ -57,6 +57,7 @@ class Registry {
     KS_FIELDS(key, creator, call, rivals)
   };
 
+  bool would_create(const Call& call, const StepContext& context) const;
   void look_up_or_create(Call call, bool permitted, const Objects& objects, const StepContext& context);
   void take_loan(const QuotaPermit& permit, const Usage& cost);
   void ask_permit(Call call, const StepContext& context);

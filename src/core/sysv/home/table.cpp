@@ -17,8 +17,8 @@ namespace {
 
 uint64_t size_asked(const Call& call) { return std::get<Get>(call.request).size; }
 
-QuotaServer make_quota_server(Kind kind, const Birth& birth) {
-  return {limit_of(kind, birth.settings.limits), birth.settings.object_shards,
+QuotaServer make_quota_server(Kind kind, const Limits& limits, const Birth& birth) {
+  return {limit_of(kind, limits), birth.settings.object_shards,
           birth.lost_at != 0 || birth.shard != kQuotaServerShard};
 }
 
@@ -26,10 +26,12 @@ class Table final : public Machine {
  public:
   explicit Table(const Birth& birth)
       : birth_(birth),
+        configs_(birth.settings.limits),
         sets_(birth, closed_,
               [](const Call& call, const StepContext&) { return SemaphoreSet(size_asked(call)); }),
-        queues_(birth, closed_,
-                [](const Call&, const StepContext& context) { return MessageQueue(context.limits.msgmnb); }),
+        queues_(
+            birth, closed_,
+            [this](const Call& call, const StepContext&) { return MessageQueue(limits_for(call).msgmnb); }),
         segments_(
             birth, closed_,
             [this](const Call& call, const StepContext& context) { return make_segment(call, context); },
@@ -42,7 +44,7 @@ class Table final : public Machine {
   void apply(const Origin& from, const Bytes& command, Step& step) override {
     std::optional<Command> decoded = decode_command(command);
     if (!decoded) return;
-    const StepContext context{step, birth_.settings.limits, suspects_};
+    const StepContext context{step, configs_, suspects_};
     std::visit([&](auto& body) { handle(from, std::move(body), context); }, *decoded);
     assign_jobs(context);
     if (checks_every_step) check_invariants(context);
@@ -54,7 +56,7 @@ class Table final : public Machine {
     } else {
       suspects_.erase(origin);
     }
-    const StepContext context{step, birth_.settings.limits, suspects_};
+    const StepContext context{step, configs_, suspects_};
     sets_.set_standing(origin, standing, context);
     queues_.set_standing(origin, standing, context);
     segments_.set_standing(origin, standing, context);
@@ -63,8 +65,8 @@ class Table final : public Machine {
       frees_.take_back(origin);
       reminders_.take_back(origin);
       std::erase_if(unsure_, [&](const Call& call) { return call.from == origin; });
-      spaces_.expel(origin);
     }
+    spaces_.set_standing(origin, standing, context);
     if (standing != Standing::Expelled || step.keeper != origin) assign_jobs(context);
     if (checks_every_step) check_invariants(context);
   }
@@ -72,8 +74,8 @@ class Table final : public Machine {
   void encode_state(Encoder& out) const override { out(*this); }
   void decode_state(Decoder& in) override { in(*this); }
 
-  KS_FIELDS(suspects_, closed_, sets_, queues_, segments_, quota_servers_, segments_made_, spaces_, frees_,
-            reminders_, unsure_, file_keys_, memos_, device_numbers_)
+  KS_FIELDS(suspects_, closed_, configs_, sets_, queues_, segments_, quota_servers_, segments_made_, spaces_,
+            frees_, reminders_, unsure_, file_keys_, memos_, device_numbers_)
 
  private:
   template <class Use>
@@ -97,7 +99,7 @@ class Table final : public Machine {
   void handle(const Origin& from, Invoke&& invoke, const StepContext& context) {
     Call call{std::move(invoke), from};
     if (call.interrupted == kAbandoned) return context.reply(call, -kNeverSlept);
-    if (const int error = argument_error(call.request, context.limits)) return context.reply(call, -error);
+    if (const int error = argument_error(call.request, limits_for(call))) return context.reply(call, -error);
     if (std::holds_alternative<SpaceCall>(call.request)) return spaces_.call(call, context);
     if (const auto* mounted = std::get_if<FileSystem>(&call.request))
       return context.reply(call, device_numbers_.resolve(*mounted));
@@ -113,6 +115,10 @@ class Table final : public Machine {
     if (!reminders_.empty() && std::holds_alternative<Get>(call.request) &&
         call.subject.credentials.space != kDefaultSpace)
       return unsure_.push_back(std::move(call));
+    // As on Linux, a message needs its memory before it finds its queue.
+    if (const auto* send = std::get_if<Send>(&call.request);
+        send != nullptr && !context.affords(call, send->text.size() + kBytesPerMessage))
+      return;
     with_object_table(target_of(call.request).kind,
                       [&](auto& object_table) { object_table.call(std::move(call), context); });
   }
@@ -138,10 +144,47 @@ class Table final : public Machine {
     if (!is_valid(admit.kind) || admit.tallies.empty()) return;
     if (closed_.contains(admit.space))
       return context.tell(from, admit.call, Verdict{Verdict::Outcome::Refused});
-    QuotaServer& quota_server =
-        quota_servers_.try_emplace({admit.space, admit.kind}, make_quota_server(admit.kind, birth_))
-            .first->second;
-    quota_server.admit(from, admit, context);
+    quota_server(admit.space, admit.kind).admit(from, admit, context);
+  }
+
+  QuotaServer& quota_server(KeySpaceId space, Kind kind) {
+    return quota_servers_.try_emplace({space, kind}, make_quota_server(kind, configs_.limits(space), birth_))
+        .first->second;
+  }
+
+  const Limits& limits_for(const Call& call) const { return configs_.limits(call.subject.credentials.space); }
+
+  void configure(const SpaceConfig& config) {
+    const Limits before = configs_.limits(config.space);
+    if (closed_.contains(config.space) || !configs_.configure(config)) return;
+    if (configs_.limits(config.space) == before) return;
+    for (const Kind kind : {Kind::Set, Kind::Queue, Kind::Segment}) {
+      with_object_table(kind, [&](auto& object_table) { object_table.recall_quota(config.space); });
+      if (birth_.shard == kQuotaServerShard || quota_servers_.contains({config.space, kind}))
+        quota_server(config.space, kind).set_limit(limit_of(kind, configs_.limits(config.space)));
+    }
+  }
+
+  void handle(const Origin& from, const Configure& order, const StepContext& context) {
+    configure(order.config);
+    context.tell(from, order.call, Done{static_cast<int64_t>(configs_.used(order.config.space))});
+  }
+
+  void handle(const Origin& from, const Configured& result, const StepContext& context) {
+    spaces_.on_configured(from, result, context);
+  }
+
+  void handle(const Origin& from, const Borrow& borrow, const StepContext& context) {
+    spaces_.borrow(from, borrow, context);
+  }
+
+  void handle(const Origin& from, const Lend& lend, const StepContext& context) {
+    configs_.take(lend.space, lend.loan);
+    context.tell(from, lend.call, Done{});
+  }
+
+  void handle(const Origin& from, const Delivered& delivered, const StepContext& context) {
+    spaces_.on_delivered(from, delivered, context);
   }
 
   void handle(const Origin& from, const Survey& survey, const StepContext& context) {
@@ -180,12 +223,13 @@ class Table final : public Machine {
   }
 
   void handle(const Origin& from, const AskRemoved& ask, const StepContext& context) {
-    context.tell(from, ask.call, spaces_.removed());
+    context.tell(from, ask.call, spaces_.reminder());
   }
 
   void handle(const Origin& from, const Reminder& reminder, const StepContext& context) {
     if (!reminders_.finish(from, Remind::id())) return;
     for (const SpaceRange& spaces : reminder.removed) close(spaces, context);
+    for (const SpaceConfig& config : reminder.configs) configure(config);
     for (Call& call : std::exchange(unsure_, {})) handle(Origin(call.from), std::move(call), context);
   }
 
@@ -210,12 +254,13 @@ class Table final : public Machine {
   void assign_jobs(const StepContext& context) {
     frees_.assign(context);
     reminders_.assign(context);
-    spaces_.sweeps().assign(context);
+    spaces_.assign_jobs(context);
   }
 
   Birth birth_;
   absl::btree_set<Origin> suspects_;
   ClosedSpaces closed_;
+  ShardSpaces configs_;
   ObjectTable<SemaphoreSet> sets_;
   ObjectTable<MessageQueue> queues_;
   ObjectTable<Segment> segments_;

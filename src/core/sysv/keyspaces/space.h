@@ -9,6 +9,7 @@
 
 #include "base/fields.h"
 #include "model/ids.h"
+#include "sysv/keyspaces/space_settings.h"
 
 namespace keyspan::sysv {
 
@@ -22,6 +23,9 @@ inline constexpr size_t kMaxSpaceName = 64;
 inline constexpr size_t kMaxSpaceGuests = 64;  // users, and as many groups
 inline constexpr size_t kMaxSpacesPerUser = 256;
 inline constexpr size_t kMaxUsersSpaces = 16384;  // in all. Root's count against neither limit
+
+// The part of a space's id that decides where its keys live. A restored space gets an id with the same.
+inline uint8_t salt_of(KeySpaceId space) { return static_cast<uint8_t>(space); }
 
 // Letters, digits and "_.:-", from a letter or a digit.
 bool is_space_name(std::string_view name);
@@ -45,8 +49,9 @@ struct SpaceRecord {
   uint32_t owner = 0;
   uint32_t creator = 0;
   Guests guests;
+  Overrides overrides;
 
-  KS_FIELDS(id, name, owner, creator, guests)
+  KS_FIELDS(id, name, owner, creator, guests, overrides)
 };
 
 // A request to the SpaceDirectory.
@@ -59,6 +64,15 @@ struct SpaceCall {
     List,     // the data is an encoded std::vector<SpaceRecord>, of those that the caller may enter
     Release,  // ends the holder's hold, and has the space removed once it is unused
     Leave,    // takes back `entries` of this node's Enters, whose programs have all ended
+    // Applies `overrides`, as Create does. With ERANGE, ENOMEM and EDQUOT, the data is encoded Overrides: the
+    // cap, the room or the use that is in the way.
+    Set,
+    SetDefaults,  // these two give an encoded SitePolicy
+    SetCaps,      // for `owner`
+    Watch,    // answered once the Bulletin's version is not `number`; `room` is for the last one's applicant
+    Restore,  // gives the id of an empty space with the salt of `space`, which is part of restore `number`
+    Commit,   // these two end that restore, and give the number of its spaces
+    Abort,
   };
 
   Verb verb = Verb::List;
@@ -68,8 +82,12 @@ struct SpaceCall {
   std::string holder;  // with Create, begins a hold
   KeySpaceId space = kDefaultSpace;
   uint64_t entries = 0;
+  Overrides overrides;
+  bool resets = false;  // what was set before is forgotten
+  uint64_t number = 0;
+  uint64_t room = 0;
 
-  KS_FIELDS(verb, name, owner, guests, holder, space, entries)
+  KS_FIELDS(verb, name, owner, guests, holder, space, entries, overrides, resets, number, room)
 };
 
 // Both ends are in it.

@@ -24,130 +24,223 @@ bool may_enter(const SpaceRecord& space, const Credentials& who) {
          std::ranges::any_of(space.guests.groups, [&](uint32_t group) { return in_group(who, group); });
 }
 
+// What can be said of a request about one space without looking at it.
+int request_error(const SpaceCall& request, const Credentials& who) {
+  const bool suits_default = request.verb == Verb::Set || request.verb == Verb::Restore;
+  if (!is_space_name(request.name) || (request.name == kDefaultSpaceName && !suits_default)) return EINVAL;
+  if (std::max(request.guests.users.size(), request.guests.groups.size()) > kMaxSpaceGuests) return E2BIG;
+  const bool makes = request.verb == Verb::Create || request.verb == Verb::Restore;
+  const bool needs_root =
+      !request.holder.empty() || (makes && (is_reserved_name(request.name) || request.owner != who.uid));
+  return needs_root && who.uid != kRoot ? EPERM : 0;
+}
+
 }  // namespace
 
 SpaceDirectory::SpaceDirectory(const Birth& birth)
-    : last_id_(birth.is_first() ? kDefaultSpace : KeySpaceId{birth.epoch} << kCountBits) {
-  if (birth.shard == kSpacesShard && last_id_ != kDefaultSpace)
-    sweeps_.add({last_id_, {kDefaultSpace + 1, last_id_}});
+    : usual_(birth.settings.limits),
+      last_id_(birth.is_first() ? kDefaultSpace : KeySpaceId{birth.epoch} << kCountBits),
+      watchers_(last_id_ + 1),
+      last_version_(last_id_) {
+  if (birth.shard != kSpacesShard) return;
+  spaces_[kDefaultSpace].record.name = kDefaultSpaceName;
+  if (last_id_ == kDefaultSpace) return;
+  sweeps_.add({last_id_, {kDefaultSpace + 1, last_id_}});
+  publish(spaces_.at(kDefaultSpace));
 }
 
 void SpaceDirectory::call(const Call& call, const StepContext& context) {
-  const auto& request = std::get<SpaceCall>(call.request);
-  const Credentials& who = call.subject.credentials;
-  if (request.verb == Verb::List) return context.reply(call, 0, list(who));
-  if (request.verb == Verb::Leave) {
-    leave(call.from, request);
-    return context.reply(call, 0);
-  }
-  if (!is_space_name(request.name) || request.name == kDefaultSpaceName) return context.reply(call, -EINVAL);
-  if (std::max(request.guests.users.size(), request.guests.groups.size()) > kMaxSpaceGuests)
-    return context.reply(call, -E2BIG);
-  if (!request.holder.empty() && who.uid != kRoot) return context.reply(call, -EPERM);
-
-  const auto named = ids_.find(request.name);
-  SpaceRecord* space = named == ids_.end() ? nullptr : &spaces_.at(named->second);
-  const bool reserved = is_reserved_name(request.name);
-  if (request.verb == Verb::Create) {
-    if (who.uid != kRoot && (reserved || request.owner != who.uid)) return context.reply(call, -EPERM);
-    if (space == nullptr) return grant(call, create(request.name, request.owner, who.uid), context);
-    return grant(call, space->owner == request.owner ? static_cast<int64_t>(space->id) : -EEXIST, context);
-  }
-  if (space == nullptr) {
-    const bool creates = request.verb == Verb::Enter && !reserved;
-    return grant(call, creates ? create(request.name, who.uid, who.uid) : -ENOENT, context);
-  }
-  if (request.verb == Verb::Enter)
-    return grant(call, may_enter(*space, who) ? static_cast<int64_t>(space->id) : -EACCES, context);
-  if (!may_manage(*space, who)) return context.reply(call, -EACCES);
-  if (request.verb == Verb::Remove) return remove_for(call, space->id);
-  if (request.verb == Verb::Release) {
-    SpaceUses& uses = uses_.at(space->id);
-    uses.release(request.holder);
-    return uses.is_due_for_removal() ? remove_for(call, space->id) : context.reply(call, 0);
-  }
-  if (request.verb != Verb::Allow) return context.reply(call, -EINVAL);
-  space->guests = request.guests;
-  context.reply(call, 0);
+  if (spaces_.empty()) return context.reply(call, -EINVAL);  // this is not kSpacesShard
+  if (!run(call, context)) waiting_.push_back(call);
+  advance(context);
 }
 
-// Answers an Enter or a Create with an id or -errno.
+bool SpaceDirectory::run(const Call& call, const StepContext& context) {
+  const auto& request = std::get<SpaceCall>(call.request);
+  const Credentials& who = call.subject.credentials;
+  if (!flaw_of(request.overrides).empty()) {
+    context.reply(call, -EDOM);
+  } else if (request.verb == Verb::Watch) {
+    watchers_.watch(call);
+  } else if (request.verb == Verb::List) {
+    context.reply(call, 0, list(who));
+  } else if (request.verb == Verb::Leave) {
+    leave(call.from, request, context);
+    context.reply(call, 0);
+  } else if (request.verb == Verb::SetDefaults || request.verb == Verb::SetCaps) {
+    change_policy(call, context);
+  } else if (request.verb == Verb::Commit || request.verb == Verb::Abort) {
+    const size_t ended = end_restores(call.from, request.number, request.verb == Verb::Commit, context);
+    context.reply(call, static_cast<int64_t>(ended));
+  } else if (const int error = request_error(request, who)) {
+    context.reply(call, -error);
+  } else if (request.name == kDefaultSpaceName) {
+    return run_on(spaces_.at(kDefaultSpace), call, context);
+  } else if (const auto named = ids_.find(request.name); named != ids_.end()) {
+    return run_on(spaces_.at(named->second), call, context);
+  } else if (request.verb == Verb::Create || request.verb == Verb::Restore ||
+             (request.verb == Verb::Enter && !is_reserved_name(request.name))) {
+    return create(call, context);
+  } else {
+    context.reply(call, -ENOENT);
+  }
+  return true;
+}
+
+bool SpaceDirectory::run_on(Space& space, const Call& call, const StepContext& context) {
+  const auto& request = std::get<SpaceCall>(call.request);
+  const Credentials& who = call.subject.credentials;
+  const KeySpaceId id = space.record.id;
+  const bool sets = request.verb == Verb::Set || request.verb == Verb::Restore ||
+                    (request.verb == Verb::Create && !request.overrides.empty());
+  const bool is_in_doubt =
+      change_ && change_->space == id && (change_->is_new || change_->stage == Change::Stage::Probe);
+  if (is_in_doubt || (change_ && sets)) return false;
+
+  if (request.verb == Verb::Create && space.record.owner != request.owner) {
+    context.reply(call, -EEXIST);
+  } else if (!(request.verb == Verb::Enter ? may_enter : may_manage)(space.record, who)) {
+    context.reply(call, -EACCES);
+  } else if (space.restore) {
+    context.reply(call, -EINPROGRESS);
+  } else if (request.verb == Verb::Restore && !space.uses.is_idle()) {
+    context.reply(call, -EBUSY);
+  } else if (request.verb == Verb::Restore && id != kDefaultSpace) {
+    change_ = Change{call, id, space.record.overrides, false, Change::Stage::Probe};
+    publish(space);
+  } else if (sets) {
+    if (std::optional<Overrides> wanted = within_caps(call, space.record.owner, &space, context))
+      begin_change(call, space, std::move(*wanted), false);
+  } else if (request.verb == Verb::Enter || request.verb == Verb::Create) {
+    grant(call, static_cast<int64_t>(id), context);
+  } else if (request.verb == Verb::Remove) {
+    remove_for(call, id, context);
+  } else if (request.verb == Verb::Release) {
+    space.uses.release(request.holder);
+    space.uses.is_due_for_removal() ? remove_for(call, id, context) : context.reply(call, 0);
+  } else {
+    if (request.verb == Verb::Allow) space.record.guests = request.guests;
+    context.reply(call, request.verb == Verb::Allow ? 0 : -EINVAL);
+  }
+  return true;
+}
+
+bool SpaceDirectory::create(const Call& call, const StepContext& context) {
+  const auto& request = std::get<SpaceCall>(call.request);
+  const uint32_t creator = call.subject.credentials.uid;
+  const uint32_t owner = request.verb == Verb::Enter ? creator : request.owner;
+  const bool restores = request.verb == Verb::Restore;
+  std::optional<Overrides> wanted = within_caps(call, owner, nullptr, context);
+  if (!wanted) return true;
+  const bool is_plain = wanted->empty() && !restores;
+  if (change_ && !is_plain) return false;
+  if (creator != kRoot) {
+    if (made_by_users_ == kMaxUsersSpaces || made_by_[creator] == kMaxSpacesPerUser) {
+      context.reply(call, -ENOSPC);
+      return true;
+    }
+    ++made_by_[creator];
+    ++made_by_users_;
+  }
+  ++last_id_;
+  while (restores && salt_of(last_id_) != salt_of(request.space)) ++last_id_;
+  ids_[request.name] = last_id_;
+  Space& space = spaces_[last_id_];
+  space.record = {last_id_, request.name, owner, creator, restores ? request.guests : Guests()};
+  is_plain ? grant(call, static_cast<int64_t>(last_id_), context)
+           : begin_change(call, space, std::move(*wanted), true);
+  return true;
+}
+
+// Answers with the id of a space that exists.
 void SpaceDirectory::grant(const Call& call, int64_t id, const StepContext& context) {
   const auto& request = std::get<SpaceCall>(call.request);
-  if (id > 0 && request.verb == Verb::Enter) uses_.at(id).enter(call.from);
-  if (id > 0 && !request.holder.empty()) uses_.at(id).hold(request.holder, call.from);
+  if (request.verb == Verb::Enter) spaces_.at(id).uses.enter(call.from);
+  if (!request.holder.empty()) spaces_.at(id).uses.hold(request.holder, call.from);
   context.reply(call, id);
 }
 
-void SpaceDirectory::leave(const Origin& node, const SpaceCall& request) {
-  const auto uses = uses_.find(request.space);
-  if (uses == uses_.end()) return;
-  uses->second.leave(node, request.entries);
-  if (uses->second.is_due_for_removal()) remove(request.space);
+void SpaceDirectory::leave(const Origin& node, const SpaceCall& request, const StepContext& context) {
+  const auto space = spaces_.find(request.space);
+  if (space == spaces_.end()) return;
+  space->second.uses.leave(node, request.entries);
+  if (space->second.uses.is_due_for_removal()) remove(request.space, context);
 }
 
-void SpaceDirectory::expel(const Origin& node) {
-  sweeps_.take_back(node);
-  std::vector<KeySpaceId> due;
-  for (auto& [id, uses] : uses_) {
-    uses.expel(node);
-    if (uses.is_due_for_removal()) due.push_back(id);
+// A request that changes nothing is anyone's way to read the policy.
+void SpaceDirectory::change_policy(const Call& call, const StepContext& context) {
+  const auto& request = std::get<SpaceCall>(call.request);
+  if (request.resets || !request.overrides.empty()) {
+    if (call.subject.credentials.uid != kRoot) return context.reply(call, -EPERM);
+    Overrides& part = request.verb == Verb::SetDefaults ? policy_.defaults : policy_.caps[request.owner];
+    part = changed(request.resets ? Overrides() : part, request.overrides);
+    std::erase_if(policy_.caps, [](const auto& caps) { return caps.second.empty(); });
   }
-  for (const KeySpaceId id : due) remove(id);
+  context.reply(call, 0, encode(policy_));
+}
+
+void SpaceDirectory::set_standing(const Origin& node, Standing standing, const StepContext& context) {
+  if (standing == Standing::Expelled) {
+    sweeps_.take_back(node);
+    configs_.take_back(node);
+    watchers_.expel(node);
+    std::erase_if(waiting_, [&](const Call& call) { return call.from == node; });
+    if (change_ && change_->call.from == node) change_->call.from = {};
+    end_restores(node, std::nullopt, false, context);
+    for (auto at = spaces_.begin(); at != spaces_.end();) {
+      Space& space = (at++)->second;
+      space.ledger.expel(node);
+      space.uses.expel(node);
+      if (space.uses.is_due_for_removal()) remove(space.record.id, context);
+    }
+  }
+  for (auto& [id, space] : spaces_) lend(space, context);
+  advance(context);
 }
 
 void SpaceDirectory::on_swept(const Origin& keeper, const Swept& swept, const StepContext& context) {
   if (!sweeps_.finish(keeper, swept.space)) return;
   if (const auto remover = removers_.extract(swept.space))
     context.tell(remover.mapped().first, remover.mapped().second, Done{static_cast<int64_t>(swept.space)});
+  advance(context);
 }
 
-std::vector<SpaceRange> SpaceDirectory::removed() const {
-  std::vector<SpaceRange> gaps;
+Reminder SpaceDirectory::reminder() const {
+  Reminder reminder;
   KeySpaceId first = kDefaultSpace + 1;
   for (const auto& [id, space] : spaces_) {
-    if (first < id) gaps.push_back({first, id - 1});
+    if (first < id) reminder.removed.push_back({first, id - 1});
     first = id + 1;
+    if (space.ledger.version() != 0) reminder.configs.push_back(config_of(space));
   }
-  if (first <= last_id_) gaps.push_back({first, last_id_});
-  return gaps;
-}
-
-int64_t SpaceDirectory::create(const std::string& name, uint32_t owner, uint32_t creator) {
-  if (creator != kRoot) {
-    if (made_by_users_ == kMaxUsersSpaces || made_by_[creator] == kMaxSpacesPerUser) return -ENOSPC;
-    ++made_by_[creator];
-    ++made_by_users_;
-  }
-  ids_[name] = ++last_id_;
-  spaces_[last_id_] = {last_id_, name, owner, creator, {}};
-  uses_[last_id_] = {};
-  return static_cast<int64_t>(last_id_);
+  if (first <= last_id_) reminder.removed.push_back({first, last_id_});
+  return reminder;
 }
 
 // The call is answered once the objects are gone.
-void SpaceDirectory::remove_for(const Call& call, KeySpaceId id) {
+void SpaceDirectory::remove_for(const Call& call, KeySpaceId id, const StepContext& context) {
   removers_[id] = {call.from, call.id};
-  remove(id);
+  remove(id, context);
 }
 
-void SpaceDirectory::remove(KeySpaceId id) {
-  const SpaceRecord space = std::move(spaces_.extract(id).mapped());
-  ids_.erase(space.name);
-  uses_.erase(id);
-  if (space.creator != kRoot) {
-    if (--made_by_[space.creator] == 0) made_by_.erase(space.creator);
+void SpaceDirectory::remove(KeySpaceId id, const StepContext& context) {
+  Space space = std::move(spaces_.extract(id).mapped());
+  space.ledger.refuse_all(context);
+  if (!space.record.overrides.empty()) watchers_.outdate();
+  ids_.erase(space.record.name);
+  if (const uint32_t creator = space.record.creator; creator != kRoot) {
+    if (--made_by_[creator] == 0) made_by_.erase(creator);
     --made_by_users_;
   }
   const auto next = spaces_.upper_bound(id);
-  const KeySpaceId previous = next == spaces_.begin() ? kDefaultSpace : std::prev(next)->first;
-  sweeps_.add({id, {previous + 1, next == spaces_.end() ? last_id_ : next->first - 1}});
+  sweeps_.add({id, {std::prev(next)->first + 1, next == spaces_.end() ? last_id_ : next->first - 1}});
 }
 
 Bytes SpaceDirectory::list(const Credentials& who) const {
   std::vector<SpaceRecord> records;
   for (const auto& [name, id] : ids_) {
-    if (may_enter(spaces_.at(id), who)) records.push_back(spaces_.at(id));
+    const Space& space = spaces_.at(id);
+    if (may_enter(space.record, who) && !space.restore) records.push_back(space.record);
   }
   return encode(records);
 }

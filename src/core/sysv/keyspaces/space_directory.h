@@ -2,16 +2,52 @@
 
 #include <absl/container/btree_map.h>
 
+#include <deque>
+#include <map>
+
 #include "sysv/home/keeper_jobs.h"
 #include "sysv/keyspaces/space_uses.h"
+#include "sysv/keyspaces/watchers.h"
+#include "sysv/quota/memory_ledger.h"
 
 namespace keyspan::sysv {
 
-// The names of the key spaces, and who may enter each. It lives in kSpacesShard, and no call of a program
-// comes here.
+// A restore that is under way.
+struct SpaceRestore {
+  Origin by;
+  uint64_t token = 0;   // that node's name for it
+  uint64_t number = 0;  // see SpaceConfig
+  Overrides before;
+
+  KS_FIELDS(by, token, number, before)
+};
+
+// A request that needs the nodes' and the shards' word. One runs at a time, so no two get the same room.
+struct SpaceChange {
+  enum class Stage : uint8_t {
+    Probe,     // the shards say whether a space that a restore would replace is empty
+    Weigh,     // the nodes say whether the quota fits
+    Count,     // the shards take the settings, and say what is in use
+    Announce,  // the nodes take them
+  };
+
+  Call call;
+  KeySpaceId space = 0;
+  Overrides wanted;
+  bool is_new = false;
+  Stage stage = Stage::Weigh;
+  int32_t error = 0;
+  uint64_t bytes = 0;  // that there is room for, or that are in use
+
+  KS_FIELDS(call, space, wanted, is_new, stage, error, bytes)
+};
+
+// The names of the key spaces, who may enter each, and their settings. It lives in kSpacesShard, and a
+// program's call comes here only to borrow from a quota.
 //
 // A removal frees the name in one step. The objects are all over the shards, so a keeper sweeps them away,
-// and finishes even if whoever asked has died.
+// and finishes even if whoever asked has died. Settings reach the shards in the same way, and so do the
+// beginning and the end of a restore.
 class SpaceDirectory {
  public:
   // One that follows a lost directory removes that one's spaces, which nobody could name any more.
@@ -19,30 +55,74 @@ class SpaceDirectory {
 
   void call(const Call& call, const StepContext& context);
   void on_swept(const Origin& keeper, const Swept& swept, const StepContext& context);
-  void expel(const Origin& node);
+  void on_configured(const Origin& keeper, const Configured& result, const StepContext& context);
+  void borrow(const Origin& from, const Borrow& borrow, const StepContext& context);
+  void on_delivered(const Origin& from, const Delivered& delivered, const StepContext& context);
+  void set_standing(const Origin& node, Standing standing, const StepContext& context);
 
-  std::vector<SpaceRange> removed() const;
+  Reminder reminder() const;
 
-  KeeperJobs<Sweep>& sweeps() { return sweeps_; }
+  void assign_jobs(const StepContext& context) {
+    sweeps_.assign(context);
+    configs_.assign(context);
+  }
 
-  KS_FIELDS(last_id_, ids_, spaces_, uses_, made_by_, made_by_users_, sweeps_, removers_)
+  KS_FIELDS(last_id_, ids_, spaces_, made_by_, made_by_users_, sweeps_, removers_, policy_, watchers_,
+            last_version_, configs_, change_, waiting_)
 
  private:
+  using Restore = SpaceRestore;
+  using Change = SpaceChange;
+
+  struct Space {
+    SpaceRecord record;
+    SpaceUses uses;
+    MemoryLedger ledger;
+    std::optional<Restore> restore;
+    uint64_t committed = 0;  // see SpaceConfig
+
+    KS_FIELDS(record, uses, ledger, restore, committed)
+  };
+
+  // In space_directory.cpp. False if the call must wait for the running change.
+  bool run(const Call& call, const StepContext& context);
+  bool run_on(Space& space, const Call& call, const StepContext& context);
+  bool create(const Call& call, const StepContext& context);
   void grant(const Call& call, int64_t id, const StepContext& context);
-  void leave(const Origin& node, const SpaceCall& request);
-  int64_t create(const std::string& name, uint32_t owner, uint32_t creator);
-  void remove_for(const Call& call, KeySpaceId id);
-  void remove(KeySpaceId id);
+  void leave(const Origin& node, const SpaceCall& request, const StepContext& context);
+  void remove_for(const Call& call, KeySpaceId id, const StepContext& context);
+  void remove(KeySpaceId id, const StepContext& context);
+  void change_policy(const Call& call, const StepContext& context);
   Bytes list(const Credentials& who) const;
 
+  // In space_changes.cpp.
+  std::optional<Overrides> within_caps(const Call& call, uint32_t owner, const Space* space,
+                                       const StepContext& context) const;
+  void begin_change(const Call& call, Space& space, Overrides wanted, bool is_new);
+  void advance(const StepContext& context);
+  bool advance_change(const StepContext& context);
+  void end_change(const StepContext& context);
+  size_t end_restores(const Origin& by, std::optional<uint64_t> token, bool commit,
+                      const StepContext& context);
+  SpaceConfig config_of(const Space& space) const;
+  void publish(Space& space);
+  void lend(Space& space, const StepContext& context);
+  Bytes bulletin(uint64_t version) const;
+
+  const Limits usual_;
   KeySpaceId last_id_;
   absl::btree_map<std::string, KeySpaceId> ids_;
-  absl::btree_map<KeySpaceId, SpaceRecord> spaces_;
-  absl::btree_map<KeySpaceId, SpaceUses> uses_;  // of the same spaces
+  std::map<KeySpaceId, Space> spaces_;           // those of ids_, and the default
   absl::btree_map<uint32_t, uint32_t> made_by_;  // how many, by creator
   uint32_t made_by_users_ = 0;
   KeeperJobs<Sweep> sweeps_;
   absl::btree_map<KeySpaceId, std::pair<Origin, CallId>> removers_;
+  SitePolicy policy_;
+  Watchers watchers_;
+  uint64_t last_version_;
+  KeeperJobs<SpaceConfig> configs_;
+  std::optional<Change> change_;
+  std::deque<Call> waiting_;
 };
 
 }  // namespace keyspan::sysv

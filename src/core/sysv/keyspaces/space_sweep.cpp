@@ -29,7 +29,7 @@ void sweep_spaces(SpaceRange spaces, const Settings& settings, Gatherer& gathere
 void remind_of_removals(ShardId shard, ShardPort& port, Gatherer& gatherer, CallId id) {
   gatherer.gather(id, AskRemoved{id}, {kSpacesShard}, [&port, shard](std::vector<Notice::Body> answers) {
     Reminder reminder;
-    if (!answers.empty()) reminder.removed = std::get<std::vector<SpaceRange>>(std::move(answers.front()));
+    if (!answers.empty()) reminder = std::get<Reminder>(std::move(answers.front()));
     port.submit(shard, encode_command(reminder));
   });
 }

@@ -10,7 +10,7 @@ namespace keyspan::sysv {
 void sweep_spaces(SpaceRange spaces, const Settings& settings, Gatherer& gatherer, CallId& last_id,
                   std::function<void()> done);
 
-// A keeper's part in the rebirth of a shard, which has forgotten the spaces that it had closed. If the
+// A keeper's part in the rebirth of a shard, which has forgotten the spaces' settings and removals. If the
 // directory is lost too, its own rebirth will close them all.
 void remind_of_removals(ShardId shard, ShardPort& port, Gatherer& gatherer, CallId id);
 

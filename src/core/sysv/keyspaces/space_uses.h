@@ -33,7 +33,8 @@ class SpaceUses {
     absl::erase_if(holds_, [&](const auto& hold) { return hold.second == node; });
   }
 
-  bool is_due_for_removal() const { return released_ && entries_.empty() && holds_.empty(); }
+  bool is_idle() const { return entries_.empty() && holds_.empty(); }
+  bool is_due_for_removal() const { return released_ && is_idle(); }
 
   KS_FIELDS(entries_, holds_, released_)
 

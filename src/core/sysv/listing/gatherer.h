@@ -44,6 +44,7 @@ class Gatherer {
 
   void hear(ShardId shard, CallId gathering, std::optional<Notice::Body> answer);
   std::vector<CallId> open() const;
+  absl::btree_set<ShardId> all_shards() const;
 
  private:
   static constexpr uint64_t kFirstPatience = 10;  // intervals
@@ -68,7 +69,6 @@ class Gatherer {
 
   void try_one_moment(const Survey& asked, TakeTallies done, bool holds, uint64_t patience);
   void ask_part(const std::shared_ptr<Tour>& tour, const std::vector<ShardId>& shards);
-  absl::btree_set<ShardId> all_shards() const;
 
   ShardPort& port_;
   ShardId shards_;

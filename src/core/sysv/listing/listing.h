@@ -7,6 +7,7 @@
 
 #include <vector>
 
+#include "model/rationing.h"
 #include "sysv/call.h"
 
 namespace keyspan::sysv {
@@ -24,6 +25,7 @@ struct Header {
   uint64_t calls = 0;  // since it was made
   KeySpaceId space = kDefaultSpace;
 
+  Account account() const { return account_of(cuid, space); }
   KS_FIELDS(key, id, uid, gid, cuid, cgid, mode, ctime, calls, space)
 };
 

@@ -9,8 +9,6 @@
 namespace keyspan::sysv {
 namespace {
 
-constexpr int64_t kBytesPerMessage = 160;  // beside its text
-
 // An assured message crosses the network twice.
 constexpr size_t kLargestAssured = 1024;
 
@@ -80,7 +78,8 @@ void MessageQueue::describe(msqid_ds& out) const {
 
 int MessageQueue::reconfigure(const msqid_ds& wanted, const Credentials& who, const StepContext& context) {
   const auto capacity = static_cast<int32_t>(wanted.msg_qbytes);  // Linux passes it through an int
-  if (static_cast<uint32_t>(capacity) > context.limits.msgmnb && !who.cap_sys_resource) return EPERM;
+  if (static_cast<uint32_t>(capacity) > context.spaces.limits(header.space).msgmnb && !who.cap_sys_resource)
+    return EPERM;
   if (!set_permissions(header, wanted.msg_perm, context.now())) return EINVAL;
   capacity_ = static_cast<uint64_t>(int64_t{capacity});
 
@@ -115,7 +114,7 @@ ObjectStatus MessageQueue::status() const {
 
 // A woken sender may yet be withdrawn, so its room is never the reason why another fails.
 void MessageQueue::send(Call call, const StepContext& context) {
-  if (!context.step.admits(header.cuid)) return context.reply(call, -ENOMEM);
+  if (!context.step.admits(header.account())) return context.reply(call, -ENOMEM);
   const int error = impatience(call);
   if (fits(held_ + load_of(call) + (error == 0 ? reserved_ : Load()))) {
     store(call, context);

@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "model/machine.h"
+#include "sysv/keyspaces/shard_spaces.h"
 #include "sysv/protocol.h"
 
 namespace keyspan::sysv {
@@ -28,7 +29,7 @@ using CallVisitor = absl::FunctionRef<void(const Call&)>;
 // What an object may know and do during one step of its table.
 struct StepContext {
   Step& step;
-  const Limits& limits;
+  ShardSpaces& spaces;
   const absl::btree_set<Origin>& suspects;
   bool assured = false;  // of replies: see Step::notify_assured
 
@@ -38,6 +39,12 @@ struct StepContext {
 
   void tell(const Origin& to, CallId call, Notice::Body body) const {
     step.notify(to, encode_notice({call, std::move(body)}));
+  }
+  // False if the call has been sent back, to borrow from its space's quota.
+  bool affords(const Call& call, uint64_t bytes) const {
+    const uint64_t missing = spaces.shortfall(call.subject.credentials.space, bytes);
+    if (missing != 0) tell(call.from, call.id, NeedMemory{missing, call});
+    return missing == 0;
   }
   void reply(const Call& call, int64_t value, Bytes data = {}) const {
     Bytes done = encode_notice({call.id, Done{value, std::move(data), std::nullopt}});

@@ -36,6 +36,12 @@ class QuotaServer {
 
   void set_standing(const Origin& origin, Standing standing, const StepContext& context);
 
+  // Also for objects that have come without its word. It knows no bound until the next recount.
+  void set_limit(const Usage& limit) {
+    limit_ = limit;
+    ignorant_ = true;
+  }
+
   // The space is closed.
   void dismiss(const StepContext& context) const;
 

@@ -225,7 +225,7 @@ class TestCluster {
  private:
   struct Recorder final : Step {
     void notify(const Origin& to, Bytes notice) override { sent.emplace_back(to, std::move(notice)); }
-    void charge(Uid user, int64_t bytes) override { charged[user] += bytes; }
+    void charge(Account account, int64_t bytes) override { charged[user_of(account)] += bytes; }
     std::vector<std::pair<Origin, Bytes>> sent;
     std::map<Uid, int64_t> charged;
   };

@@ -13,6 +13,7 @@
 #include "cli/enter/enter.h"
 #include "os/unix_socket.h"
 #include "warden/entry_packet.h"
+#include "warden/ipc_namespace.h"
 
 namespace keyspan::enter {
 namespace {
@@ -86,9 +87,8 @@ void mount_node_view(const Admission& admission) {
   os::must(mount("proc", "/proc", "proc", kInert, privacy_options().c_str()), "cannot mount /proc");
   mount_listings(node / warden::kListingsSocket);
   for (const fs::directory_entry& limit :
-       fs::directory_iterator(fs::path(warden::kNodeDirectory) / warden::kLimitsDirectory)) {
+       fs::directory_iterator(warden::limits_folder(node, admission.space)))
     bind_read_only(limit, "/proc/sys/kernel" / limit.path().filename());
-  }
   // Writing these would have no effect on the cluster's objects.
   for (const char* name : {"shm_rmid_forced", "sem_next_id", "msg_next_id", "shm_next_id"}) {
     if (const fs::path path = fs::path("/proc/sys/kernel") / name; fs::exists(path))

@@ -29,6 +29,7 @@ long exchange_call(Exchange& exchange, const SystemCall& call, bool (*is_cancell
   const bool sets_all = call.number == SYS_semctl && static_cast<int32_t>(call.arguments[2]) == SETALL;
   size_t values = 0;
   for (OwnMemory memory;;) {
+    bool is_outdated = false;
     const long result = exchange.run([&](Seat& seat, programs::Frame& frame, programs::Output& output) {
       if (is_cancelled != nullptr && is_cancelled()) return long{-EINTR};
       programs::Marshal marshal(call, seat.limits, memory, frame, seat.slot->data());
@@ -37,8 +38,14 @@ long exchange_call(Exchange& exchange, const SystemCall& call, bool (*is_cancell
       const size_t guess = std::exchange(seat.last_set_size, 0);
       const long error = guesses && marshal.pack(guess) == 0 ? 0 : marshal.pack(values);
       output = marshal.output();
+      is_outdated = error != 0 && seat.slot->outdated.load() != 0;
       return error;
     });
+    // The limit that refused it may have been raised. One that was lowered is the home's to enforce.
+    if (is_outdated) {
+      give_up_slot();
+      continue;
+    }
     if (!sets_all || result <= 0) return result;
     values = result;
   }

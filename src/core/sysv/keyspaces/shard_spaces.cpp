@@ -1,0 +1,53 @@
+#include "sysv/keyspaces/shard_spaces.h"
+
+#include "sysv/rules.h"
+
+namespace keyspan::sysv {
+
+uint64_t quota_cost(Kind kind, uint64_t size) {
+  constexpr uint64_t kBytesPerPage = 4096;
+  constexpr uint64_t kBytesPerSemaphore = 6;
+  const uint64_t units = units_of(kind, size);
+  return kind == Kind::Segment ? units * kBytesPerPage : kBytesPerObject + units * kBytesPerSemaphore;
+}
+
+bool ShardSpaces::configure(const SpaceConfig& config) {
+  Config& own = configs_[config.space];
+  if (config.version <= own.version) return false;
+  own = {config.version, limits_with(config.overrides, usual_), quota_of(config.overrides) != 0,
+         used(config.space)};
+  return true;
+}
+
+void ShardSpaces::forget(const SpaceRange& spaces) {
+  configs_.erase(configs_.lower_bound(spaces.first), configs_.upper_bound(spaces.last));
+}
+
+void ShardSpaces::settle(KeySpaceId space, uint64_t& counted, uint64_t bytes) {
+  if (bytes == counted) return;
+  Use& use = used_[space];
+  use.carries += __builtin_add_overflow(use.bytes, bytes, &use.bytes) ? 1 : 0;
+  use.carries -= __builtin_sub_overflow(use.bytes, std::exchange(counted, bytes), &use.bytes) ? 1 : 0;
+  if (use.bytes == 0 && use.carries == 0) used_.erase(space);
+}
+
+uint64_t ShardSpaces::used(KeySpaceId space) const {
+  const auto use = used_.find(space);
+  if (use == used_.end()) return 0;
+  return std::min(use->second.carries != 0 ? UINT64_MAX : use->second.bytes, kLargestQuota + 1);
+}
+
+uint64_t ShardSpaces::shortfall(KeySpaceId space, uint64_t bytes) const {
+  const auto config = configs_.find(space);
+  if (config == configs_.end() || !config->second.has_quota) return 0;
+  const uint64_t wanted = used(space) + bytes;
+  return wanted - std::min(wanted, config->second.allowance);
+}
+
+void ShardSpaces::take(KeySpaceId space, const MemoryLoan& loan) {
+  const auto config = configs_.find(space);
+  if (config != configs_.end() && config->second.version == loan.version)
+    config->second.allowance += loan.bytes;
+}
+
+}  // namespace keyspan::sysv

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+
+#include "sysv/keyspaces/space_protocol.h"
+
+namespace keyspan::sysv {
+
+// Estimates that every build shares, which sizeof is not.
+inline constexpr int64_t kBytesPerObject = 1024;
+inline constexpr int64_t kBytesPerMessage = 160;  // beside its text
+
+// What an object with no messages counts for against a quota. A segment counts in full, written or not, and
+// for nothing else, so one as large as the quota fits.
+uint64_t quota_cost(Kind kind, uint64_t size);
+
+// What one shard knows of each space's limits, and its part of each quota.
+class ShardSpaces {
+ public:
+  explicit ShardSpaces(const Limits& usual) : usual_(usual) {}
+
+  const Limits& limits(KeySpaceId space) const {
+    const auto found = configs_.find(space);
+    return found == configs_.end() ? usual_ : found->second.limits;
+  }
+  std::optional<Limits> own_limits(KeySpaceId space) const {
+    return limits(space) == usual_ ? std::nullopt : std::optional(limits(space));
+  }
+
+  // False if a later one has come first.
+  bool configure(const SpaceConfig& config);
+  void forget(const SpaceRange& spaces);
+
+  // Records that an object now counts for `bytes`. `counted` is the object's own record of that.
+  void settle(KeySpaceId space, uint64_t& counted, uint64_t bytes);
+  uint64_t used(KeySpaceId space) const;  // at most kLargestQuota + 1
+
+  // What the shard must borrow before the space may grow by `bytes`.
+  uint64_t shortfall(KeySpaceId space, uint64_t bytes) const;
+  void take(KeySpaceId space, const MemoryLoan& loan);
+
+  KS_FIELDS(configs_, used_)
+
+ private:
+  struct Config {
+    uint64_t version = 0;
+    Limits limits;
+    bool has_quota = false;
+    uint64_t allowance = 0;
+
+    KS_FIELDS(version, limits, has_quota, allowance)
+  };
+
+  // Sparse segments can add up to more than 64 bits.
+  struct Use {
+    uint64_t bytes = 0;
+    uint64_t carries = 0;
+
+    KS_FIELDS(bytes, carries)
+  };
+
+  const Limits usual_;
+  std::map<KeySpaceId, Config> configs_;
+  absl::btree_map<KeySpaceId, Use> used_;
+};
+
+}  // namespace keyspan::sysv

@@ -1,0 +1,200 @@
+// How the SpaceDirectory changes a space's settings, lends from its quota, and begins and ends a restore.
+
+#include <cerrno>
+
+#include "base/codec.h"
+#include "sysv/keyspaces/space_directory.h"
+
+namespace keyspan::sysv {
+
+// Empty if the call has been refused. Caps bind what a user asks for, and lower what a new space would
+// otherwise get, so they also hold for the spaces that root makes for a user's jobs.
+std::optional<Overrides> SpaceDirectory::within_caps(const Call& call, uint32_t owner, const Space* space,
+                                                     const StepContext& context) const {
+  const auto& request = std::get<SpaceCall>(call.request);
+  const bool is_root = call.subject.credentials.uid == 0;
+  const bool restores = request.verb == SpaceCall::Verb::Restore;
+  const bool is_default = space != nullptr && space->record.id == kDefaultSpace;
+  const bool starts_afresh = space == nullptr || request.resets || restores;
+  const Overrides fresh = restores || is_default ? Overrides() : policy_.defaults;
+  Overrides wanted = changed(starts_afresh ? fresh : space->record.overrides, request.overrides);
+  if (owner == 0 || (restores && is_root)) return wanted;
+
+  Overrides caps = policy_.caps_of(owner);
+  if (const auto left = caps.find(kMemory); left != caps.end()) {
+    for (const auto& [id, other] : spaces_) {
+      if (other.record.owner == owner && &other != space)
+        left->second -= std::min(left->second, quota_of(other.record.overrides));
+    }
+  }
+  Overrides values{{kMemory, UINT64_MAX}};
+  for (const LimitName& limit : kLimitNames)
+    std::visit([&](auto field) { values[std::string(limit.name)] = usual_.*field; }, limit.field);
+  values = changed(values, wanted);
+  for (const auto& [name, cap] : caps) {
+    const bool is_asked = request.overrides.contains(name);
+    if (values.at(name) <= cap || (is_asked ? is_root : !starts_afresh)) continue;
+    if (is_asked || (name == kMemory && cap == 0)) {
+      context.reply(call, -ERANGE, encode(Overrides{{name, cap}}));
+      return std::nullopt;
+    }
+    wanted[name] = cap;
+  }
+  return wanted;
+}
+
+void SpaceDirectory::begin_change(const Call& call, Space& space, Overrides wanted, bool is_new) {
+  if (const auto& request = std::get<SpaceCall>(call.request); request.verb == SpaceCall::Verb::Restore)
+    space.restore = Restore{call.from, request.number, ++last_version_, space.record.overrides};
+  if (quota_of(wanted) > quota_of(space.record.overrides)) watchers_.outdate();
+  change_ = Change{call, space.record.id, std::move(wanted), is_new};
+}
+
+void SpaceDirectory::advance(const StepContext& context) {
+  while (change_ ? advance_change(context) : !waiting_.empty()) {
+    if (change_) continue;
+    for (Call& call : std::exchange(waiting_, {})) {
+      if (!run(call, context)) waiting_.push_back(std::move(call));
+    }
+  }
+  watchers_.answer([this](uint64_t version) { return bulletin(version); }, context);
+}
+
+// False if the change must wait.
+bool SpaceDirectory::advance_change(const StepContext& context) {
+  using Stage = Change::Stage;
+  Change& change = *change_;
+  const auto fail = [&](int error, uint64_t bytes = 0) {
+    change.error = error;
+    change.bytes = bytes;
+    change.stage = Stage::Announce;
+  };
+  const auto found = spaces_.find(change.space);
+  if (found == spaces_.end()) {
+    fail(ENOENT);
+    end_change(context);
+    return true;
+  }
+  Space& space = found->second;
+  if (space.ledger.is_counting() && (change.stage == Stage::Probe || change.stage == Stage::Count ||
+                                     (change.stage == Stage::Announce && change.error != 0)))
+    return false;
+  const uint64_t quota = quota_of(change.wanted);
+  const uint64_t old_quota = quota_of(space.record.overrides);
+  const bool restores = std::get<SpaceCall>(change.call.request).verb == SpaceCall::Verb::Restore;
+
+  if (change.stage == Stage::Announce) {
+    if (!watchers_.have_all_heard(context)) return false;
+    end_change(context);
+  } else if (change.stage == Stage::Probe && space.ledger.counted() == 0 && change.call.from != Origin()) {
+    waiting_.push_front(change.call);
+    remove(change.space, context);
+    change_.reset();
+  } else if (restores && !space.restore) {
+    fail(EBUSY);
+    publish(space);
+  } else if (change.stage == Stage::Weigh) {
+    // A restore needs ids that an earlier removal or restore may still hold.
+    if (!watchers_.have_all_heard(context) || (restores && !(sweeps_.empty() && configs_.empty())))
+      return false;
+    change.stage = Stage::Count;
+    quota > std::max(old_quota, watchers_.room()) ? fail(ENOMEM, watchers_.room()) : publish(space);
+  } else if (const uint64_t used = space.ledger.counted();
+             restores ? used > 0 : quota != 0 && quota != old_quota && used > quota) {
+    fail(restores ? EBUSY : EDQUOT, used);
+    publish(space);
+  } else {
+    space.record.overrides = change.wanted;
+    watchers_.outdate();
+    change.stage = Stage::Announce;
+  }
+  return true;
+}
+
+void SpaceDirectory::end_change(const StepContext& context) {
+  const Change change = *std::exchange(change_, std::nullopt);
+  if (change.error == 0) {
+    if (change.call.from != Origin()) grant(change.call, static_cast<int64_t>(change.space), context);
+    return;
+  }
+  context.reply(change.call, -change.error, encode(Overrides{{kMemory, change.bytes}}));
+  const auto space = spaces_.find(change.space);
+  if (space == spaces_.end()) return;
+  if (change.is_new) return remove(change.space, context);
+  if (std::exchange(space->second.restore, std::nullopt)) publish(space->second);
+}
+
+// Gives the number of spaces. They all stand or fall in this one step.
+size_t SpaceDirectory::end_restores(const Origin& by, std::optional<uint64_t> token, bool commit,
+                                    const StepContext& context) {
+  size_t ended = 0;
+  for (auto at = spaces_.begin(); at != spaces_.end();) {
+    Space& space = (at++)->second;
+    if (!space.restore || space.restore->by != by || (token && token != space.restore->token)) continue;
+    ++ended;
+    const Restore restore = *std::exchange(space.restore, std::nullopt);
+    if (commit) {
+      space.committed = restore.number;
+    } else if (space.record.id == kDefaultSpace) {
+      space.record.overrides = restore.before;
+      watchers_.outdate();
+    } else {
+      remove(space.record.id, context);
+      continue;
+    }
+    publish(space);
+  }
+  return ended;
+}
+
+SpaceConfig SpaceDirectory::config_of(const Space& space) const {
+  const bool is_on_trial =
+      change_ && change_->space == space.record.id && change_->stage == Change::Stage::Count;
+  return {space.record.id, space.ledger.version(), is_on_trial ? change_->wanted : space.record.overrides,
+          space.restore ? space.restore->number : 0, space.committed};
+}
+
+void SpaceDirectory::publish(Space& space) {
+  space.ledger.begin_count(++last_version_);
+  configs_.add(config_of(space));
+}
+
+void SpaceDirectory::on_configured(const Origin& keeper, const Configured& result,
+                                   const StepContext& context) {
+  if (!configs_.finish(keeper, result.version)) return;
+  if (const auto space = spaces_.find(result.space); space != spaces_.end())
+    space->second.ledger.end_count(result);
+  advance(context);  // first, or borrowers could keep a change waiting for ever
+  if (const auto space = spaces_.find(result.space); space != spaces_.end()) lend(space->second, context);
+}
+
+void SpaceDirectory::borrow(const Origin& from, const Borrow& borrow, const StepContext& context) {
+  const auto space = spaces_.find(borrow.space);
+  if (space == spaces_.end() || borrow.bytes > kLargestQuota)
+    return context.tell(from, borrow.call, MemoryLoan{.refused = true});
+  space->second.ledger.borrow(from, borrow);
+  lend(space->second, context);
+}
+
+void SpaceDirectory::on_delivered(const Origin& from, const Delivered& delivered,
+                                  const StepContext& context) {
+  const auto space = spaces_.find(delivered.space);
+  if (space == spaces_.end()) return;
+  space->second.ledger.on_delivered(from, delivered.borrow);
+  lend(space->second, context);
+}
+
+void SpaceDirectory::lend(Space& space, const StepContext& context) {
+  if (space.ledger.serve(quota_of(space.record.overrides), context)) publish(space);
+}
+
+Bytes SpaceDirectory::bulletin(uint64_t version) const {
+  Bulletin bulletin{.version = version, .applicant = change_ ? change_->space : kDefaultSpace};
+  for (const auto& [id, space] : spaces_) {
+    if (!space.record.overrides.empty())
+      bulletin.spaces.push_back({id, space.record.name, space.record.overrides});
+  }
+  return encode(bulletin);
+}
+
+}  // namespace keyspan::sysv

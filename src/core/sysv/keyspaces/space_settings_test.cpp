@@ -1,0 +1,165 @@
+// Each key space's limits and memory quota, and root's defaults and caps.
+
+#include <sys/msg.h>
+
+#include "base/codec.h"
+#include "sysv/keyspaces/shard_spaces.h"
+#include "sysv/testing/test_spaces.h"
+
+namespace keyspan::sysv {
+namespace {
+
+constexpr uint64_t kPage = 4096;
+
+class SpaceSettings : public Spaces {
+ protected:
+  int64_t set(const std::string& name, Overrides overrides, uint32_t user = kAda) {
+    return std::min<int64_t>(ask(user, {.verb = Verb::Set, .name = name, .overrides = std::move(overrides)}),
+                             0);
+  }
+
+  size_t fill(const Credentials& who, Kind kind) {
+    size_t count = 0;
+    while (count < 100 && make(who, kind) >= 0) ++count;
+    return count;
+  }
+
+  static Get segment(uint64_t pages, int32_t key = IPC_PRIVATE) {
+    return {Kind::Segment, key, pages * kPage, IPC_CREAT | 0666};
+  }
+
+  Overrides overrides_of(const std::string& name) {
+    const auto records =
+        decode<std::vector<SpaceRecord>>(call({}, SpaceCall{Verb::List}).result->data).value();
+    return std::ranges::find(records, name, &SpaceRecord::name)->overrides;
+  }
+};
+
+TEST_F(SpaceSettings, ALimitChangesExactlyAndInItsSpaceAlone) {
+  const Credentials job = enter("job");
+  const Credentials other = enter("other");
+  EXPECT_EQ(fill(job, Kind::Set), 3);
+  EXPECT_EQ(set("job", {{"semmni", 40}}), 0);
+  EXPECT_EQ(fill(job, Kind::Set), 37);
+  EXPECT_EQ(fill(other, Kind::Set), 3);
+
+  // The shards are born with the right to make thousands of queues.
+  ASSERT_GE(make({}, Kind::Queue), 0);
+  EXPECT_EQ(set("default", {{"msgmni", 5}}), -EACCES);
+  EXPECT_EQ(set("default", {{"msgmni", 5}}, 0), 0);
+  EXPECT_EQ(fill({}, Kind::Queue), 4);
+  msginfo info{};
+  copy_out(call({}, control(Kind::Queue, 0, IPC_INFO)).result->data, &info);
+  EXPECT_EQ(info.msgmni, 5);
+
+  EXPECT_EQ(set("job", {{"semmni", 1}}, kBob), -EACCES);
+  EXPECT_EQ(set("job", {{"semmni", 131'073}}), -EDOM);
+  EXPECT_EQ(set("job", {{"other", 1}}), -EDOM);
+}
+
+TEST_F(SpaceSettings, RacingCallsSpendAQuotaExactlyAndFreedBytesComeBack) {
+  const Credentials job = enter("job");
+  ASSERT_EQ(set("job", {{kMemory, 1000 * kPage}}), 0);
+  for (int round = 0; round < 10; ++round) {
+    std::vector<Thread*> racers(16);
+    for (int i = 0; Thread * &racer : racers) racer = &begin(job, segment(100), i++ % 4);
+    c.settle();
+    ASSERT_EQ(std::ranges::count(racers, -ENOMEM, &Thread::value), 6);
+    EXPECT_EQ(make(job, Kind::Set), -ENOMEM);
+    for (const Thread* racer : racers) {
+      if (racer->value() >= 0)
+        call(job, control(Kind::Segment, static_cast<int32_t>(*racer->value()), IPC_RMID));
+    }
+  }
+}
+
+TEST_F(SpaceSettings, CreatorsOfOneKeyAllGetTheSegmentThatFillsTheQuota) {
+  const Credentials job = enter("job");
+  ASSERT_EQ(set("job", {{kMemory, 1000 * kPage}, {"shmmni", 2}}), 0);
+  for (int32_t key = 1; key <= 30; ++key) {
+    std::vector<Thread*> racers(4);
+    for (int i = 0; Thread * &racer : racers) racer = &begin(job, segment(1000, key), i++);
+    c.settle();
+    const int64_t id = racers.front()->value().value();
+    ASSERT_EQ(std::ranges::count(racers, id, &Thread::value), 4);
+    ASSERT_EQ(value(job, control(Kind::Segment, static_cast<int32_t>(id), IPC_RMID)), 0);
+  }
+}
+
+TEST_F(SpaceSettings, MessagesShareTheQuotaAcrossQueues) {
+  const Credentials job = enter("job");
+  const std::array queues{make(job, Kind::Queue), make(job, Kind::Queue)};
+  const auto send = [&](int32_t queue) { return value(job, Send{queue, 1, Bytes(std::string(40, 'x'))}); };
+  EXPECT_EQ(set("job", {{kMemory, 2 * kBytesPerObject - 1}}), -EDQUOT);
+  EXPECT_EQ(overrides_of("job"), Overrides());
+  ASSERT_EQ(set("job", {{kMemory, 2 * kBytesPerObject + 5 * (40 + kBytesPerMessage)}}), 0);
+  for (int i = 0; i < 5; ++i) ASSERT_EQ(send(queues[0]), 0);
+  EXPECT_EQ(send(queues[1]), -ENOMEM);
+  EXPECT_EQ(value(job, Receive{queues[0], 0, 40}), 40);
+  EXPECT_EQ(send(queues[1]), 0);
+  EXPECT_EQ(send(queues[0]), -ENOMEM);
+  ASSERT_EQ(set("job", {{kMemory, 0}}), 0);
+  EXPECT_EQ(send(queues[0]), 0);
+}
+
+TEST_F(SpaceSettings, ADeadBorrowerLeaksNothing) {
+  const Credentials job = enter("job");
+  ASSERT_EQ(set("job", {{kMemory, 10 * kPage}}), 0);
+  int32_t key = 1;
+  while (shard_of_key(c.settings, Kind::Segment, key, job.space) == kSpacesShard) ++key;
+  begin(job, segment(10, key), 3);
+  for (int i = 0; i < 3; ++i) ASSERT_TRUE(c.deliver());  // the call, NeedMemory and Borrow
+  c.node(3).silent = true;
+  const Thread& next = call(job, segment(10));
+  EXPECT_FALSE(next.value());
+  c.set_standing(3, Standing::Expelled);
+  c.settle();
+  EXPECT_GE(next.value(), 0);
+}
+
+TEST_F(SpaceSettings, ARebornShardLearnsThemAgain) {
+  const Credentials job = enter("job");
+  ASSERT_EQ(set("job", {{"shmmax", kPage}}), 0);
+  c.lose(2);
+  c.give_rebirth(2);
+  for (int32_t key = 1; key < 20; ++key) EXPECT_EQ(value(job, segment(2, key)), -EINVAL);
+}
+
+TEST_F(SpaceSettings, AQuotaNeedsRoomOnEveryNode) {
+  enter("job");
+  Thread& watcher = c.spawn(2);
+  watcher.observer = [&] {
+    const uint64_t version = decode<Bulletin>(watcher.result->data)->version;
+    c.begin(watcher, SpaceCall{.verb = Verb::Watch, .number = version, .room = 50 * kPage});
+  };
+  c.begin(watcher, SpaceCall{Verb::Watch});
+  c.settle();
+  EXPECT_EQ(set("job", {{kMemory, 51 * kPage}}), -ENOMEM);
+  EXPECT_EQ(set("job", {{kMemory, 50 * kPage}}), 0);
+  EXPECT_EQ(ask(0, {.verb = Verb::Create, .name = "new", .overrides = {{kMemory, 51 * kPage}}}), -ENOMEM);
+  EXPECT_EQ(ask(0, {Verb::Remove, "new"}), -ENOENT);
+}
+
+TEST_F(SpaceSettings, DefaultsAndCapsBindOwnersAndTheirJobs) {
+  const SpaceCall defaults{.verb = Verb::SetDefaults, .overrides = {{kMemory, 60}, {"msgmnb", 100}}};
+  EXPECT_EQ(ask(kAda, defaults), -EPERM);
+  ASSERT_EQ(ask(0, defaults), 0);
+  ASSERT_EQ(ask(0, {.verb = Verb::SetCaps, .owner = SitePolicy::kEveryUser, .overrides = {{"msgmni", 7}}}),
+            0);
+  ASSERT_EQ(ask(0, {.verb = Verb::SetCaps, .owner = kAda, .overrides = {{kMemory, 100}}}), 0);
+  enter("job");
+  EXPECT_EQ(overrides_of("job"), (Overrides{{kMemory, 60}, {"msgmnb", 100}, {"msgmni", 7}}));
+  ASSERT_GT(ask(0, {Verb::Create, "slurm:1", kAda}), 0);
+  EXPECT_EQ(quota_of(overrides_of("slurm:1")), 40);
+  EXPECT_EQ(ask(kAda, {Verb::Enter, "third"}), -ERANGE);
+  EXPECT_GT(ask(kBob, {Verb::Enter, "third"}), 0);
+
+  for (const Overrides& over : {Overrides{{kMemory, 61}}, {{kMemory, 0}}, {{"msgmni", 8}}})
+    EXPECT_EQ(set("job", over), -ERANGE);
+  EXPECT_EQ(set("job", {{"msgmni", 8}}, 0), 0);
+  EXPECT_EQ(set("job", {{kMemory, 10}}), 0);
+  EXPECT_EQ(overrides_of("job"), (Overrides{{kMemory, 10}, {"msgmnb", 100}, {"msgmni", 8}}));
+}
+
+}  // namespace
+}  // namespace keyspan::sysv

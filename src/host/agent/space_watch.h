@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+
+#include "node/node.h"
+
+namespace keyspan::agent {
+
+// Follows the key spaces' settings for one incarnation, and keeps room for their quotas in the node's budget.
+class SpaceWatch final : sysv::Waiter {
+ public:
+  // The directory takes a change as made once `on_change` has returned.
+  SpaceWatch(node::Node& node, std::function<void()> on_change)
+      : node_(node), on_change_(std::move(on_change)) {
+    resume();
+  }
+
+  // Call it when the map changes, since the directory may have been lost and be back.
+  void resume();
+
+  const std::map<KeySpaceId, sysv::Bulletin::Entry>& spaces() const { return spaces_; }
+  sysv::Overrides overrides(KeySpaceId space) const;
+  Limits limits(KeySpaceId space) const {
+    return sysv::limits_with(overrides(space), node_.map().settings.limits);
+  }
+
+ private:
+  void on_result(sysv::CallId call, sysv::Result result) override;
+  bool can_claim(sysv::CallId /*call*/) override { return false; }
+
+  node::Node& node_;
+  const std::function<void()> on_change_;
+  bool is_open_ = false;
+  uint64_t version_ = 0;
+  KeySpaceId applicant_ = sysv::kDefaultSpace;
+  std::map<KeySpaceId, sysv::Bulletin::Entry> spaces_;
+};
+
+}  // namespace keyspan::agent

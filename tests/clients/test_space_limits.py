@@ -1,0 +1,113 @@
+"""Each key space's limits and memory quota, changed while programs run."""
+
+import json
+import sys
+
+import pytest
+from localcluster import BIN, eventually, run_checked
+from support import read_line
+from test_spaces import ADA, BOB, open_site
+
+MB = 1 << 20
+PAGES_PER_MB = 256
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory):
+    settings = tmp_path_factory.mktemp("limits") / "keyspan.toml"
+    settings.write_text("memory_mb = 300\n")
+    yield from open_site(3, "--config", settings)
+
+
+@pytest.mark.parametrize("space", ["default", "live"])
+def test_a_running_program_gets_new_limits(site, space):
+    script = """$| = 1; while (<STDIN>) {
+        $queue = msgget(0, 0600);
+        $text = pack('q', 1) . 'x' x 500_000;
+        $outcome = msgsnd($queue, $text, 04000) && msgrcv($queue, $got, 500_000, 0, 0) && $got eq $text ? 'ok' : "$!";
+        msgctl($queue, 0, 0);
+        print $outcome, ', ', `cat /proc/sys/kernel/msgmax` }"""
+    with site.start(space, 0, ["perl", "-e", script]) as program:
+
+        def attempt():
+            print(file=program.stdin, flush=True)
+            return read_line(program.stdout).strip()
+
+        assert attempt() == "Invalid argument, 8192"
+        site.space("set", space, "--limit", "msgmax=1M", "--limit", "msgmnb=1M")
+        assert attempt() == "ok, 1048576"
+        assert "max size of message (bytes) = 1048576" in site.run(space, 1, ["ipcs", "-ql"]).stdout
+        assert "max size of message (bytes) = 8192" in site.run("beside", 1, ["ipcs", "-ql"]).stdout
+        site.space("set", space, "--reset")
+        assert attempt() == "Invalid argument, 8192"
+
+
+def test_a_quota_refuses_calls_and_its_use_is_shown(site):
+    site.space("create", "small", "--memory", "1M", "--limit", "msgmnb=1M", user=ADA)
+    script = """$queue = msgget(0, 0600) // die;
+        print shmget(0, $_ << 10, 0600) // $!, '|' for 1024, 512;
+        $sent++ while msgsnd($queue, pack('q', 1) . 'x' x 8032, 0);
+        print "$sent $!|", semget(0, 2000, 0600) // $!"""
+    large, fitting, messages, semaphores = site.perl("small", 0, script, user=ADA).split("|")
+    assert fitting.isdigit() and messages == "63 Cannot allocate memory"
+    assert large == semaphores == "Cannot allocate memory"
+    used = 1024 + MB // 2 + 63 * 8192
+    assert site.listed()["small"]["quota_used_bytes"] == used
+    assert "1.0/1.0   msgmnb=1048576" in site.space("list").stdout
+    top = json.loads(site.cluster.keyspan("top", "--json", "--interval", "0.1").stdout)
+    assert top["quotas"] == [{"name": "small", "quota_bytes": MB, "quota_used_bytes": used}]
+
+    def metrics():
+        holder = (site.cluster.directory / "network.pid").read_text().split()[0]
+        for node in site.cluster.status()["nodes"]:
+            host = node["address"].partition(":")[0]
+            fetch = f"import http.client as h; c = h.HTTPConnection('{host}', 7461); c.request('GET', '/metrics'); print(c.getresponse().read().decode())"
+            yield run_checked(["nsenter", f"--net=/proc/{holder}/ns/net", sys.executable, "-c", fetch]).stdout
+
+    eventually(lambda: sum(f'keyspan_space_quota_used_bytes{{space="small"}} {used}\n' in text for text in metrics()) == 1)
+    assert "already uses 1.0 MB" in site.space("set", "small", "--memory", "600K", check=False).stderr
+    site.space("remove", "small")
+
+
+def test_a_hog_cannot_take_the_memory_of_a_quota(site):
+    def hog(space, *words):
+        return site.run(space, 0, [BIN / "memory_hog", *words]).stdout.split()
+
+    assert "the cluster can keep only" in site.space("create", "kept", "--memory", "1T", check=False).stderr
+    site.space("create", "kept", "--memory", "100M")
+    assert "the cluster can keep only" in site.space("create", "second", "--memory", "100M", check=False).stderr
+    assert hog("hog", "fill", 1, 4096 * PAGES_PER_MB, 1)[1] == "SIGBUS"
+    for verb in ("fill", "check"):
+        assert hog("kept", verb, 1, 100 * PAGES_PER_MB, 1) == [str(100 * PAGES_PER_MB), "ok"]
+    for space in ("hog", "kept"):
+        site.space("remove", space)
+
+
+def test_root_sets_defaults_and_caps(site):
+    assert "only root" in site.space("defaults", "--memory", "2M", user=BOB, check=False).stderr
+    site.space("defaults", "--memory", "2M", "--limit", "shmmni=9")
+    site.space("cap", "--user", BOB, "--memory", "3M")
+    try:
+        assert site.space("defaults", user=BOB).stdout == "memory=2097152,shmmni=9\n"
+        assert site.run("bobs", 1, ["cat", "/proc/sys/kernel/shmmni"], user=BOB).stdout == "9\n"
+        assert "at most 1.0 MB" in site.space("create", "more", "--memory", "2M", user=BOB, check=False).stderr
+        site.space("create", "slurm:9", "--owner", BOB)
+        assert site.listed()["slurm:9"]["quota_bytes"] == MB
+    finally:
+        site.space("defaults", "--reset")
+
+
+@pytest.mark.parametrize(
+    "words, complaint",
+    [
+        (["--memory", "1.5G"], "is no amount"),
+        (["--memory", "99999999T"], "is no amount"),
+        (["--memory", "0"], "cannot be 0"),
+        (["--limit", "msgmnb"], "sets no limit"),
+        (["--limit", "msgfoo=1"], "there is no limit"),
+        (["--limit", "msgmax=2M"], "at most 1048576"),
+    ],
+)
+def test_a_bad_setting_makes_no_space(site, words, complaint):
+    assert complaint in site.space("create", "bad", *words, check=False).stderr
+    assert "bad" not in site.listed()
