@@ -10,10 +10,6 @@
 namespace keyspan::bench {
 namespace {
 
-// The customer's "1x" load.
-constexpr double kSemopsPerSecond = 60000;
-constexpr double kMessagesPerSecond = 40000;
-
 Workload make_workload(Run& run, int sets, int queues) {
   const Options& options = run.options;
   if (!options.peer_ports.empty())

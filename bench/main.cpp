@@ -66,6 +66,7 @@ int run_command(int argc, char** argv) {
                                                      {"full-queue", full_queue},
                                                      {"handoff", handoff},
                                                      {"mix", customer_mix},
+                                                     {"requests", requests_and_locks},
                                                      {"create-race", create_race},
                                                      {"open-storm", open_storm},
                                                      {"pages", page_bandwidth},

@@ -10,6 +10,10 @@
 
 namespace keyspan::bench {
 
+// The customer's "1x" load.
+constexpr double kSemopsPerSecond = 60000;
+constexpr double kMessagesPerSecond = 40000;
+
 struct Options {
   int processes = 1;
   double seconds = 5;
@@ -57,6 +61,9 @@ Figures paced_messages(Run& run);
 Figures full_queue(Run& run);
 Figures handoff(Run& run);
 Figures customer_mix(Run& run);
+
+// requests.cpp
+Figures requests_and_locks(Run& run);
 
 // call_floor.cpp
 Figures call_floor(Run& run);
