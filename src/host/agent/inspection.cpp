@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "model/lazy_segments.h"
 #include "sysv/address.h"
 
 namespace keyspan::agent {
@@ -60,6 +61,7 @@ Json describe(const sysv::ObjectStatus& object, const ClusterMap& map) {
     }
   } else if (const auto* segment = std::get_if<sysv::SegmentStatus>(&object.detail)) {
     json["storage"] = segment->info.id;
+    json["lazy"] = is_lazy(segment->info.id);
   }
   return json;
 }

@@ -94,7 +94,10 @@ Json compare(const Sample& before, const Sample& after) {
   for (const Json& object : before.objects)
     earlier_calls[{object.at("kind"), object.at("id")}] = object.at("calls");
   std::vector<Json> objects;
+  Json lazy = Json::array();
   for (const Json& object : after.objects) {
+    if (object.value("lazy", false))
+      lazy.push_back({{"id", object.at("id")}, {"key", object.at("key")}, {"space", object.at("space")}});
     const uint64_t count = rise(earlier_calls[{object.at("kind"), object.at("id")}], object.at("calls"));
     if (count == 0) continue;
     objects.push_back({{"kind", object.at("kind")},
@@ -108,6 +111,7 @@ Json compare(const Sample& before, const Sample& after) {
           {"nodes_answering", nodes.size()},
           {"calls", calls},
           {"hot_objects", busiest(std::move(objects))},
+          {"lazy_segments", std::move(lazy)},
           {"busiest_nodes", busiest(std::move(nodes))}};
 }
 
@@ -141,6 +145,12 @@ void print(const Json& top) {
     for (const Json& space : top.at("quotas")) quotas.add({printable(space.at("name")), quota_cell(space)});
     fmt::print("\n");
     quotas.print();
+  }
+  if (const Json& lazy = top.at("lazy_segments"); !lazy.empty()) {
+    const auto text = [](const Json& row) {
+      return fmt::format("{} (key {})", printable(row.at("id")), key_text(row));
+    };
+    fmt::print("\nLazy segments: {}.\n", first_few(lazy, lazy.size(), text));
   }
   print_pages(top.at("pages"));
 }

@@ -1,0 +1,47 @@
+"""A node crashes while one process uses a strict segment and a lazy one."""
+
+import subprocess
+
+from loss_test import python
+from recording import is_whole, status_from, wait_for
+
+STRICT, LAZY = 8, 9
+GRID, RECORD, STEPS = 64, 200, 30
+
+ATTACH = "def segment(key): return libc.shmat(libc.shmget(key, 1 << 20, 0o1600), None, 0)\n"
+
+# Each step is under a SEM_UNDO lock. After the last it goes on rewriting the lazy grid alone.
+WRITER = f"""{ATTACH}
+strict, lazy = segment({STRICT}), segment({LAZY})
+lock = libc.semget(0, 1, 0o600)
+def change(amount): assert libc.semop(lock, (ctypes.c_short * 3)(0, amount, 0x1000), 1) == 0
+change(1)
+for step in range(1, {STEPS} + 1):
+    change(-1)
+    for page in range({GRID}):
+        strict[page * 512] = lazy[page * 512] = step
+    lazy[({RECORD} + step) * 512] = step
+    change(1)
+lazy[0] = 0
+print("written", flush=True)
+while True:
+    for page in range({GRID}):
+        lazy[page * 512] += 1
+"""
+
+READER = f"""{ATTACH}
+strict, lazy = segment({STRICT}), segment({LAZY})
+assert all(strict[page * 512] == {STEPS} for page in range({GRID}))
+assert all(lazy[({RECORD} + step) * 512] == step for step in range(1, {STEPS} + 1))
+"""
+
+
+def test_a_crash_loses_nothing_of_the_strict_segment(make_cluster):
+    cluster = make_cluster(nodes=4)
+    cluster.run(0, python(f"{ATTACH}segment({STRICT})"))
+    writer = cluster.start(3, ["env", "KEYSPAN_SAVES=lazy", *python(WRITER)], stdout=subprocess.PIPE)
+    assert writer.stdout.readline() == "written\n"
+    cluster.drill("crash", 3)
+    wait_for("the expulsion", lambda: is_whole(cluster, [0, 1, 2]))
+    assert {run["key"] for run in status_from(cluster, 0)["pages"]["lost"]} == {LAZY}
+    cluster.run(0, python(READER))
