@@ -182,6 +182,7 @@ void Agent::serve(PidRange pids) {
   });
   listings_ = std::make_unique<listings::Folder>(loop_, *node_.caller(), run_dir_, space_of);
   pager_.begin(*server_, *node_.caller());
+  adviser_ = std::make_unique<profile::Adviser>(loop_, *server_, pager_, node_.cache());
   profiler_ = std::make_unique<profile::Profiler>(loop_, *server_, pager_, [this](sysv::KeySpaceId space) {
     return warden_->space_tags().name_of(space);
   });
@@ -197,6 +198,7 @@ void Agent::apply_limits() {
 void Agent::stop_serving() {
   let_programs_go();
   profiler_.reset();
+  adviser_.reset();
   pager_.end();
   server_.reset();
   devices_.reset();

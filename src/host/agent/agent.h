@@ -26,6 +26,7 @@
 #include "node/node.h"
 #include "os/event_loop.h"
 #include "pager/pager.h"
+#include "profile/adviser.h"
 #include "profile/profiler.h"
 #include "programs/server.h"
 #include "transport/transport.h"
@@ -130,6 +131,7 @@ class Agent final : public os::Task, node::Host {
   std::unique_ptr<listings::Folder> listings_;
   std::unique_ptr<programs::Server> server_;
   std::unique_ptr<profile::Profiler> profiler_;
+  std::unique_ptr<profile::Adviser> adviser_;
   std::unique_ptr<warden::Warden> warden_;  // last, so that the programs die before what serves them
   std::optional<PidRange> unserved_;  // admitted with these pids, but a shortage has kept it from serving
   Time serve_at_ = kNever;

@@ -51,7 +51,9 @@ std::string command_of(pid_t host_pid) {
 }
 
 void Recording::add(const programs::Wait& wait, Time now) {
-  if (asker_ != 0 && wait.uid != asker_) return;
+  const bool is_visible = asker_ == 0 || wait.uid == asker_;
+  if (wait.cause == Cause::Save) last_releasers_[wait.space] = is_visible ? wait.pid : Rewrite::kUnknown;
+  if (!is_visible) return;
   const Time since = wait.cause == Cause::None ? now : std::max(wait.since, start_);
   Watched& watched = watch(wait, since, now);
   if (since == now) return;
@@ -69,6 +71,7 @@ void Recording::add(const programs::Wait& wait, Time now) {
   tally.most = std::max(tally.most, wait.which);
   tally.count += wait.since >= start_ ? 1 : 0;
   tally.seconds += seconds;
+  if (wait.saved_by != programs::SavedBy::Nothing) count_rewrite(watched, wait, seconds);
 
   const int64_t page = is_fault && count_fault(wait, seconds) ? wait.which / kPageSize : -1;
   if (const double sampled = sampled_seconds(wait.tid, since, now); sampled > 0)
@@ -85,6 +88,13 @@ Recording::Watched& Recording::watch(const programs::Wait& wait, Time since, Tim
   threads_ += is_new_thread ? 1 : 0;
   thread->second.second = now;
   return watched;
+}
+
+void Recording::count_rewrite(Watched& watched, const programs::Wait& wait, double seconds) {
+  const int32_t releaser = last_releasers_.try_emplace(wait.space, Rewrite::kUnknown).first->second;
+  const std::pair key(wait.object,
+                      wait.saved_by == programs::SavedBy::Release ? releaser : Rewrite::kNoRelease);
+  if (watched.rewrites.contains(key) || ++rewrites_ <= kMostHeld) watched.rewrites[key] += seconds;
 }
 
 // Returns whether the page is hot. Its first fault leaves no touch, so a scan costs one counter for each
@@ -142,9 +152,12 @@ Window Recording::finish() && {
       const auto& [cause, object, page, stack] = key;
       process.samples.push_back({cause, object, page, stack, seconds});
     }
+    for (const auto& [key, seconds] : watched.rewrites)
+      process.rewrites.push_back({key.first, key.second, seconds});
     process.modules = std::move(watched.code.modules);
   }
   keep_longest(window, &Process::tallies, kMostTallies);
+  keep_longest(window, &Process::rewrites, kMostTallies);
   keep_longest(window, &Process::touches, kMostTouches);
   keep_longest(window, &Process::samples, kMostSamples);
   for (Process& process : window) {

@@ -39,6 +39,7 @@ class Recording {
     absl::flat_hash_map<int32_t, std::pair<Time, Time>> threads;  // when first and last seen
     absl::flat_hash_map<std::tuple<Cause, int32_t, int64_t>, Tally> tallies;
     absl::btree_map<std::tuple<Cause, int32_t, int64_t, Stack>, double> samples;
+    absl::flat_hash_map<std::pair<int32_t, int32_t>, double> rewrites;  // by segment and releaser
   };
 
   struct Page {
@@ -48,6 +49,7 @@ class Recording {
 
   Watched& watch(const programs::Wait& wait, Time since, Time now);
   bool count_fault(const programs::Wait& wait, double seconds);
+  void count_rewrite(Watched& watched, const programs::Wait& wait, double seconds);
   void sample(Watched& watched, const programs::Wait& wait, int64_t page, double seconds);
   double sampled_seconds(int32_t tid, Time since, Time now) const;
 
@@ -57,6 +59,8 @@ class Recording {
   StackReader& stacks_;
   absl::flat_hash_map<int32_t, Watched> processes_;
   absl::flat_hash_map<std::pair<int32_t, int64_t>, Page> pages_;
+  absl::flat_hash_map<sysv::KeySpaceId, int32_t> last_releasers_;
+  size_t rewrites_ = 0;
   size_t threads_ = 0;
   size_t tallies_ = 0;
   size_t touches_ = 0;

@@ -80,6 +80,17 @@ struct Touch {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Touch, segment, offset, count, writes, seconds)
 
+// The part of a process's waits for a segment that went on rewriting pages which its node had saved.
+struct Rewrite {
+  static constexpr int32_t kNoRelease = 0;
+  static constexpr int32_t kUnknown = -1;  // a detach, an exit, or another user's call
+
+  int32_t segment = 0;
+  int32_t releaser = kNoRelease;  // or the pid that last made a release in its key space there
+  double seconds = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Rewrite, segment, releaser, seconds)
+
 struct Process {
   int32_t pid = 0;
   uint32_t uid = 0;
@@ -91,9 +102,10 @@ struct Process {
   std::vector<Touch> touches;
   std::vector<Sample> samples;
   std::vector<Module> modules;
+  std::vector<Rewrite> rewrites;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Process, pid, uid, command, space, seconds, waiting, tallies, touches,
-                                   samples, modules)
+                                   samples, modules, rewrites)
 
 using Window = std::vector<Process>;
 

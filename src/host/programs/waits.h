@@ -23,6 +23,9 @@ enum class Cause : uint8_t {
   OtherCall,
 };
 
+// Why a node gave back its right to write a page of a strict segment, which it now wants again.
+enum class SavedBy : uint8_t { Nothing, Release, Node };
+
 struct Wait {
   uint32_t uid = 0;
   int32_t pid = 0;  // as the program sees them
@@ -35,6 +38,7 @@ struct Wait {
   int64_t which = 0;       // the offset in a segment, a semaphore's number, or a message type
   bool may_write = false;  // to the page
   CallSite site;           // zeros for a fault
+  SavedBy saved_by = SavedBy::Nothing;
 };
 
 using WaitVisitor = absl::FunctionRef<void(const Wait&)>;

@@ -50,12 +50,32 @@ std::string frame_text(const Json& frame) {
                      printable(frame.at("line")));
 }
 
+std::string site_text(const Json& site) {
+  std::vector<std::string> frames;
+  for (const Json& frame : site.at("frames")) frames.push_back(frame_text(frame));
+  return fmt::format("{}", fmt::join(frames, " < "));
+}
+
+std::string saver_text(const Json& rewrite) {
+  if (rewrite.at("saved_by") == "node") return "because they seemed finished";
+  if (!rewrite.contains("program")) return "for a release";
+  const Json& sites = rewrite.at("sites");
+  return fmt::format("for a release by {}{}", printable(rewrite["program"]),
+                     sites.empty() ? "" : " in " + site_text(sites.front()));
+}
+
+void print_rewrites(const Json& row) {
+  for (const Json& rewrite : row.value("rewrites", Json::array())) {
+    if (rewrite.at("share") >= kLeastSiteShare)
+      fmt::print("      {} to rewrite pages that were saved {}\n", percent(rewrite["share"]),
+                 saver_text(rewrite));
+  }
+}
+
 void print_sites(const Json& row) {
   for (const Json& site : row.at("sites")) {
     if (&site != &row["sites"].front() && site.at("share") < kLeastSiteShare) break;
-    std::vector<std::string> frames;
-    for (const Json& frame : site.at("frames")) frames.push_back(frame_text(frame));
-    fmt::print("      {} in {}\n", percent(site.at("share")), fmt::join(frames, " < "));
+    fmt::print("      {} in {}\n", percent(site.at("share")), site_text(site));
   }
 }
 
@@ -68,6 +88,7 @@ void print_wait(const Json& row) {
   fmt::print("      {}; pid {}\n", times,
              first_few(row.at("processes"), row.at("process_count"), process_text));
   print_sites(row);
+  print_rewrites(row);
 }
 
 void print_page(const Json& row) {

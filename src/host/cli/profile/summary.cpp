@@ -85,6 +85,8 @@ void Summary::add(const std::string& node, const profile::Process& process) {
     if (tally.cause != Cause::Page) waits.by_which[tally.least] += tally.seconds;
     waits.by_pid[process.pid] += tally.seconds;
   }
+  for (const profile::Rewrite& rewrite : process.rewrites)
+    waits_for(Cause::Page, rewrite.segment).by_releaser[rewrite.releaser] += rewrite.seconds;
   for (const profile::Touch& touch : process.touches) {
     const std::pair key(touch.segment, touch.offset / kPageSize);
     if (pages_.size() >= kMostPages && !pages_.contains(key)) continue;
@@ -153,6 +155,29 @@ Json Summary::sites(std::vector<Sampled> samples, Symbols& symbols) {
   return sites;
 }
 
+// What had saved the pages that these waits were to write again.
+Json Summary::rewrite_rows(const Waits& waits, Symbols& symbols) const {
+  std::map<std::pair<bool, std::optional<std::string>>, double> times;  // by whether a release had, and whose
+  for (const auto& [pid, seconds] : waits.by_releaser) {
+    const auto known = processes_.find(pid);
+    times[{pid != profile::Rewrite::kNoRelease,
+           known == processes_.end() ? std::nullopt : std::optional(known->second.program)}] += seconds;
+  }
+  Json list = Json::array();
+  for (const auto* entry : longest(times, kMostSites, std::identity())) {
+    const auto& [released, program] = entry->first;
+    Json row{{"saved_by", released ? "release" : "node"},
+             {"share", std::min(1.0, entry->second / waits.seconds)}};
+    if (program) {
+      const auto saves = waits_.find({*program, Cause::Save, -1});
+      row.update({{"program", *program},
+                  {"sites", saves == waits_.end() ? Json::array() : sites(saves->second.samples, symbols)}});
+    }
+    list.push_back(std::move(row));
+  }
+  return list;
+}
+
 Json Summary::wait_rows(size_t rows, Symbols& symbols) const {
   Json list = Json::array();
   for (const auto* entry : longest(waits_, rows, &Waits::seconds)) {
@@ -168,6 +193,7 @@ Json Summary::wait_rows(size_t rows, Symbols& symbols) const {
     if (*names.kind != 0) row.update(object(names.kind, id));
     if (cause == Cause::Page) {
       row.update({{"first_offset", waits.least}, {"last_offset", waits.most}});
+      row["rewrites"] = rewrite_rows(waits, symbols);
     } else if (*names.kind != 0) {
       for (const auto* which : longest(waits.by_which, kMostListed, std::identity()))
         row["which"].push_back(which->first);

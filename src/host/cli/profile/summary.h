@@ -54,6 +54,7 @@ class Summary {
     int64_t most = INT64_MIN;
     std::map<int64_t, double> by_which;
     std::map<int32_t, double> by_pid;
+    std::map<int32_t, double> by_releaser;  // see profile::Rewrite
     std::vector<Sampled> samples;
   };
 
@@ -67,6 +68,7 @@ class Summary {
   static Json sites(std::vector<Sampled> samples, Symbols& symbols);
   Json object(const std::string& kind, int32_t id) const;
   Json process(int32_t pid) const;
+  Json rewrite_rows(const Waits& waits, Symbols& symbols) const;
   Json wait_rows(size_t rows, Symbols& symbols) const;
   Json page_rows(size_t rows, Symbols& symbols) const;
   Sharing sharing_of(const Page& page) const;

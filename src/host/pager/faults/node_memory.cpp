@@ -188,6 +188,7 @@ std::optional<programs::Wait> NodeMemory::wait_of(uint32_t id, const Thread& thr
   wait.object = segments_.shmid(thread.waiting->segment);
   wait.which = static_cast<int64_t>(thread.waiting->page * kPageSize + thread.address % kPageSize);
   wait.may_write = thread.waiting->access == Access::Write;
+  wait.saved_by = saved_pages_.cause_of(*thread.waiting);
   return wait;
 }
 
@@ -246,6 +247,7 @@ pages::Busy NodeMemory::secure(const pages::Leaving& leaving) {
   });
   if (leaving.reason == pages::Leaving::Reason::Recalled) unlocks_.on_recall(leaving);
   lock_turns_.on_leaving(leaving);
+  saved_pages_.on_leaving(leaving);
   const pages::Busy busy = io_holds_.secure(leaving);
   const pages::PageSet secured = (leaving.written | leaving.dropped) - busy.pages;
   const auto extent = pages::ExtentId::of(leaving.segment, leaving.first);
@@ -401,6 +403,7 @@ std::string_view NodeMemory::peek(SegmentId segment, PageRange range) {
 void NodeMemory::forget(SegmentId segment) {
   loads_to_read_.erase(segment);
   io_holds_.forget(segment);
+  saved_pages_.forget(segment);
   segments_.forget(segment);
 }
 

@@ -8,6 +8,7 @@
 
 #include "pager/address_spaces/spaces.h"
 #include "pager/faults/revival.h"
+#include "pager/faults/saved_pages.h"
 #include "pager/futex/futex_watch.h"
 #include "pager/futex/lock_turns.h"
 #include "pager/futex/unlock_watch.h"
@@ -140,6 +141,7 @@ class NodeMemory final : public pages::Memory {
   std::vector<Filling> fillings_;
   UnlockWatch unlocks_{wiring_, segments_};
   LockTurns lock_turns_;
+  SavedPages saved_pages_;
   absl::btree_set<std::pair<Time, uint64_t>> delayed_;  // by it: until when, and the fault's cookie
   RemoteExecs execs_;
   std::vector<pages::Fault> execs_to_start_;
