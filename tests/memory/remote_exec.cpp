@@ -154,9 +154,50 @@ void with_execs() {
   }
 }
 
-void with_stops() {
-  const pid_t child = start_child([] {
-    add_steadily(true);
+using Runner = void (*)(void (*body)());
+void directly(void (*body)()) { body(); }
+void in_a_thread(void (*body)()) { std::thread(body).join(); }
+
+// The first thread is offered its process's signals, so it takes the handled ones and nobody sees the
+// ignored.
+void with_threads_and_signals(bool workers_block) {
+  std::signal(SIGRTMIN, [](int) {
+    require(gettid() == getpid(), "the first thread takes the signal");
+    ++*handled;
+  });
+  const pid_t sender = start_child([] {
+    // While it starts a thread or runs a handler, the kernel rightly turns to another.
+    for (uint64_t sent = 1; input_is_open(false, 0); nap()) {
+      if (added[2] != sent) continue;
+      kill(getppid(), SIGURG);
+      kill(getppid(), SIGRTMIN);
+      ++sent;
+    }
+  });
+  sigset_t blocked{};
+  if (workers_block) sigaddset(&blocked, SIGRTMIN);
+  pthread_sigmask(SIG_BLOCK, &blocked, nullptr);
+  const std::jthread workers(with_threads);
+  pthread_sigmask(SIG_UNBLOCK, &blocked, nullptr);
+  while (input_is_open(true)) added[2] = *handled + 1;
+  await(sender);
+}
+
+// SIGCHLD is offered to the thread that forked.
+void with_a_thread_that_has_children() {
+  const std::jthread parent([] {
+    while (input_is_open()) {
+      const pid_t child = start_child(nap);
+      for (int i = 0; i < 3; ++i) add();
+      await(child);
+    }
+  });
+  while (input_is_open(false, 100)) continue;
+}
+
+void with_stops(Runner run) {
+  const pid_t child = start_child([&] {
+    run([] { add_steadily(true); });
     raise(SIGKILL);
   });
   for (;; nap()) {
@@ -170,10 +211,12 @@ void with_stops() {
   }
 }
 
-void with_kills() {
+void with_kills(Runner run) {
   while (input_is_open()) {
-    const pid_t child = start_child([] {
-      for (;; usleep(300)) ++shared->doomed;
+    const pid_t child = start_child([&] {
+      run([] {
+        for (;; usleep(300)) ++shared->doomed;
+      });
     });
     for (int i = 0; i < 3; ++i) nap();
     kill(child, SIGKILL);
@@ -233,9 +276,11 @@ void with_vectors() {
   }
 }
 
-// One remote execution should do all of a round, with the size from constant data.
+// One remote execution should do all of a round, with the size from constant data or from a variable.
+constexpr uint64_t kRingSize = 7;
+uint64_t ring_size = kRingSize;
+template <const uint64_t& Size>
 void with_a_ring() {
-  static constexpr uint64_t kSize = 7;
   double sum = 0;
   for (uint64_t round = 0; input_is_open(); ++round) {
     const double addend = 0.1 * static_cast<double>(round);
@@ -245,9 +290,9 @@ void with_a_ring() {
         "mov %[put], %%rax; incq %[put]; xor %%edx, %%edx; divq %[size]; mov %%rax, (%[ring],%%rdx,8);"
         "movsd %[sum], %[total]; addsd %[addend], %[total]; movsd %[total], %[sum]"
         : "=&d"(place), [total] "=&x"(total), [put] "+m"(shared->put), [sum] "+m"(shared->sum)
-        : [size] "m"(kSize), [ring] "r"(shared->ring), [addend] "x"(addend)
+        : [size] "m"(Size), [ring] "r"(shared->ring), [addend] "x"(addend)
         : "rax", "memory");
-    require(place == round % kSize && total == (sum += addend), "a critical section computes what it should");
+    require(place == round % Size && total == (sum += addend), "a critical section computes what it should");
     ++*added;
   }
   shared->counter += *added;
@@ -357,13 +402,19 @@ int main(int count, char** arguments) {
       {"ignored-signals", with_ignored_signals},
       {"shutdown", with_an_orderly_shutdown},
       {"execs", with_execs},
-      {"stops", with_stops},
-      {"kills", with_kills},
+      {"threads-and-signals", [] { with_threads_and_signals(false); }},
+      {"threads-that-block", [] { with_threads_and_signals(true); }},
+      {"thread-with-children", with_a_thread_that_has_children},
+      {"threads-and-stops", [] { with_stops(in_a_thread); }},
+      {"threads-and-kills", [] { with_kills(in_a_thread); }},
+      {"stops", [] { with_stops(directly); }},
+      {"kills", [] { with_kills(directly); }},
       {"debugger", with_a_debugger},
       {"awkward", with_awkward_accesses},
       {"read-only", with_read_only_access},
       {"vectors", with_vectors},
-      {"ring", with_a_ring},
+      {"ring", with_a_ring<kRingSize>},
+      {"variable-ring", with_a_ring<ring_size>},
       {"changing-data", with_changing_data},
       {"outside-data", with_data_from_outside},
       {"announce", [] { ++std::atomic_ref(shared->announced); }},

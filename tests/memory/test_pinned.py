@@ -63,7 +63,14 @@ def test_a_remote_exec_is_invisible(cluster, crowd, mode):
     finish(cluster, [*crowd, program])
 
 
-@pytest.mark.parametrize("mode", "threads changing-data ignored-signals execs".split())
+@pytest.mark.parametrize("mode", "threads execs threads-that-block threads-and-stops threads-and-kills".split())
+def test_worker_threads_run_at_the_page(cluster, crowd, mode):
+    program = start(cluster, 3, mode)
+    await_remote_execs(cluster, 3, 1000, unless=program.poll)
+    finish(cluster, [*crowd, program])
+
+
+@pytest.mark.parametrize("mode", "changing-data ignored-signals threads-and-signals thread-with-children".split())
 def test_a_process_with_threads_is_not_disturbed(cluster, crowd, mode):
     program = start(cluster, 3, mode)
     goal = cluster.ask_agent(3, "activity")["counters"]["page_faults"] + 1000
@@ -168,8 +175,9 @@ def test_a_process_that_died_during_a_cut_stores_nothing_later(patient):
         assert cluster.run(4, [PROGRAM, "doomed-total"]).stdout == before
 
 
-def test_a_critical_section_takes_one_remote_exec(cluster, crowd):
-    program = start(cluster, 3, "ring")
+@pytest.mark.parametrize("mode", ["ring", "variable-ring"])
+def test_a_critical_section_takes_one_remote_exec(cluster, crowd, mode):
+    program = start(cluster, 3, mode)
     await_remote_execs(cluster, 3, 1000)
     rounds = finish(cluster, [*crowd, program])[-1]
     assert cluster.ask_agent(3, "activity")["counters"]["page_visits"] < 1.2 * rounds

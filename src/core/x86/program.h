@@ -4,6 +4,7 @@
 // on every processor and with every version of the decoder, so the copies of a shard cannot disagree.
 
 #include <array>
+#include <bitset>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -169,11 +170,23 @@ struct Effect {
   KS_FIELDS(stored, changed, looping, waiting, next)
 };
 
+// A bit for each 16 bytes of a page.
+inline constexpr size_t kGrain = 16;
+using Grains = std::bitset<kPageSize / kGrain>;
+
+// Words of the thread's own memory as they were a moment ago. They serve as constants until the program
+// touches a part of the page that has changed since, for until then all its loads could have been made at
+// that moment. The program must have no fence.
+struct EarlyLoads {
+  std::span<const Constant> words;
+  Grains changed;
+};
+
 // Runs the program until it leads to an instruction that it does not have, or to one that traps or touches
 // anything but `page` and the constants, or until it has run long enough. The thread can go on from
 // `registers`. If the page is `watched`, it also stops before a store that would take back a change, as a
 // lock does after an unlock.
 Effect run(const Program& program, Registers& registers, uint64_t page_address,
-           std::span<char, kPageSize> page, uint8_t first = 0, bool watched = false);
+           std::span<char, kPageSize> page, uint8_t first = 0, bool watched = false, EarlyLoads early = {});
 
 }  // namespace keyspan::x86

@@ -51,16 +51,18 @@ __m128 combine(Combination how, __m128 left, __m128 right, uint32_t& mxcsr) {
   }
 }
 
-char* find_constant(const Instruction& instruction, Registers& registers) {
+// The result is only read.
+char* find_constant(const Instruction& instruction, const Registers& registers,
+                    std::span<const Constant> words) {
   const Operand& memory = *instruction.memory();
   const uint64_t address = address_of(instruction, registers);
   if (instruction.stores() || instruction.operation == BitTest ||
       (instruction.aligned && address % memory.size != 0))
     return nullptr;
-  const auto found = std::ranges::find_if(registers.constants, [&](const Constant& constant) {
+  const auto found = std::ranges::find_if(words, [&](const Constant& constant) {
     return constant.address == address && constant.bytes.size() >= memory.size;
   });
-  return found == registers.constants.end() ? nullptr : reinterpret_cast<char*>(found->bytes.data());
+  return found == words.end() ? nullptr : reinterpret_cast<char*>(const_cast<uint8_t*>(found->bytes.data()));
 }
 
 // Carries out one instruction, whose memory operand is at `memory`.
@@ -384,6 +386,13 @@ Flow execute(const Instruction& instruction, Registers& registers, char* memory)
   return Executor(instruction, registers, memory).execute();
 }
 
+static bool touches(const Grains& grains, size_t place, size_t size) {
+  for (size_t grain = place / kGrain; grain * kGrain < place + size; ++grain) {
+    if (grains[grain]) return true;
+  }
+  return false;
+}
+
 // Whether a store would put `original` back at a place that has changed.
 static bool would_restore(const Instruction& store, const Registers& registers, const char* memory,
                           const char* original) {
@@ -397,7 +406,7 @@ static bool would_restore(const Instruction& store, const Registers& registers, 
 }
 
 Effect run(const Program& program, Registers& registers, uint64_t page_address,
-           std::span<char, kPageSize> page, uint8_t first, bool watched) {
+           std::span<char, kPageSize> page, uint8_t first, bool watched, EarlyLoads early) {
   Effect effect;
   std::array<char, kPageSize> before;
   // Where the thread has been since the page last changed. It is noted ever more rarely, to find loops of any
@@ -410,7 +419,11 @@ Effect run(const Program& program, Registers& registers, uint64_t page_address,
     const Instruction& instruction = program[next];
     const std::optional<size_t> place = place_in_page(instruction, registers, page_address);
     char* memory = &page[place.value_or(0)];
-    if (instruction.memory() != nullptr && !place) memory = find_constant(instruction, registers);
+    if (instruction.memory() != nullptr && !place)
+      memory = find_constant(instruction, registers, registers.constants);
+    if (memory == nullptr) memory = find_constant(instruction, registers, early.words);
+    if (place && !early.words.empty() && touches(early.changed, *place, instruction.memory()->size))
+      early.words = {};
     if (memory == nullptr) break;
     const size_t stored = instruction.stores() ? instruction.memory()->size : 0;
     if (stored != 0 && !std::exchange(effect.stored, true)) std::ranges::copy(page, before.begin());

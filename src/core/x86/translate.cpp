@@ -233,6 +233,11 @@ bool translate_vector(const Decoded& decoded, uint64_t rip, VectorMove move, Ins
   return true;
 }
 
+bool is_fence(const ZydisDecodedInstruction& head) {
+  return (head.attributes & ZYDIS_ATTRIB_HAS_LOCK) != 0 || head.mnemonic == ZYDIS_MNEMONIC_XCHG ||
+         head.mnemonic == ZYDIS_MNEMONIC_MFENCE;
+}
+
 // The stack and static data are seldom in a segment.
 bool may_touch_segment(const Instruction& instruction) {
   return instruction.memory() != nullptr && instruction.base != kRsp &&
@@ -367,6 +372,7 @@ Translation translate(const Code& code, uint64_t rip, bool may_store) {
     const std::optional<Instruction> instruction = translate_one(code, address, translation.vectors);
     if (!instruction || (instruction->stores() && !may_store)) return kNone;
     if (number != 0 && instruction->stores() && !may_touch_segment(*instruction)) return kNone;
+    translation.fences |= is_fence(decode(code, address).value().head);
     program.push_back(*instruction);
     addresses.push_back(address);
     return number;

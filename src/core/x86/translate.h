@@ -18,6 +18,8 @@ struct Translation {
 
   // Instructions that only load, from an address that the program cannot change. See Constant.
   std::vector<uint8_t> fixed_loads;
+
+  bool fences = false;  // some instruction keeps later loads from passing earlier stores
 };
 
 // Translates the instruction at `rip`, and what may follow it as far as that leads to more memory accesses.

@@ -135,7 +135,8 @@ DueSignals due_signals(pid_t tid) {
   return {.fatal = is_spared ? 0 : by_default & ~kStops,
           .handled = handled,
           .stopping = by_default & kStops,
-          .is_traced = field_of(text, "\nTracerPid:") != "\t0"};
+          .is_traced = field_of(text, "\nTracerPid:") != "\t0",
+          .catchable = signals("\nSigCgt:") & ~signals("\nSigBlk:")};
 }
 
 pid_t living_thread(pid_t pid) {

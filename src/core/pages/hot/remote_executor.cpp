@@ -7,6 +7,7 @@ namespace keyspan::pages {
 namespace {
 
 constexpr Duration kMemory = 1s;
+constexpr int kClockTolerance = 64;  // the shard's clock may lose one part in this many
 
 }  // namespace
 
@@ -63,8 +64,8 @@ void RemoteExecutor::sweep(Time now) {
 
 void RemoteExecutor::on_pinned(Holding& holding, const PageSet& pages, const Moment& moment) {
   if (pages.none()) return;
-  heard_[holding.shard] = moment;
   const Time now = clock_.now();
+  heard_[holding.shard] = {moment, now};
   std::erase_if(holding.faults, [&](const Fault& fault) {
     if (!fault.may_exec_remotely || !pages.has(place_of(fault.page))) return false;
     pinned_[{fault.segment, fault.page}] = now;
@@ -87,9 +88,14 @@ void RemoteExecutor::send(const Fault& fault, RemoteExecution execution) {
   const bool may_park = x86::has_loop(execution.program);
   if (may_park) parkable_[last_token_] = clock_.now() + kLongestPark;
   const bool stores = x86::stores(execution.program);
-  const RemoteExec exec{last_token_,           fault.segment, fault.page,
-                        std::move(execution),  may_park,      pace_of(fault).waiting_since(),
-                        heard_[home_of(fault)]};
+  const Heard heard = heard_[home_of(fault)];
+  if (execution.variables_read) {
+    const Duration since = *execution.variables_read - heard.at;
+    execution.variables_read = heard.moment.time + since - abs(since) / kClockTolerance;
+  }
+  const RemoteExec exec{last_token_,          fault.segment, fault.page,
+                        std::move(execution), may_park,      pace_of(fault).waiting_since(),
+                        heard.moment};
   stores ? outbox_.send_after_deaths(home_of(fault), exec) : outbox_.send(home_of(fault), exec);
 }
 
@@ -116,7 +122,7 @@ void RemoteExecutor::on_result(const RemoteExecResult& result) {
   const PageKey page(fault.segment, fault.page);
   if (result.registers) {
     pinned_[page] = clock_.now();
-    heard_[home_of(fault)] = result.moment;
+    heard_[home_of(fault)] = {result.moment, clock_.now()};
     pace_of(fault).on_result(result, clock_.now());
   } else {
     pinned_.erase(page);

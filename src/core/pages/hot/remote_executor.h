@@ -37,6 +37,11 @@ class RemoteExecutor {
  private:
   using PageKey = std::pair<SegmentId, PageIndex>;
 
+  struct Heard {
+    Moment moment;
+    Time at;
+  };
+
   ShardId home_of(const Fault& fault) const;
   Pace& pace_of(const Fault& fault);
   void end_parking(Token token);
@@ -52,7 +57,7 @@ class RemoteExecutor {
   CacheStats& stats_;
   absl::btree_map<PageKey, Time> pinned_;  // when a shard last confirmed it
   absl::btree_map<uint32_t, Pace> paces_;  // by thread
-  absl::btree_map<ShardId, Moment> heard_;
+  absl::btree_map<ShardId, Heard> heard_;
   absl::btree_map<Token, Fault> open_;
   absl::btree_map<Token, Time> parkable_;  // of those, and until when
   Token last_token_ = 0;

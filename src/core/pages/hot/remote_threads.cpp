@@ -77,6 +77,28 @@ bool RemoteThreads::must_give_way(const RemoteExec& exec) const {
          exec.waiting_since.value_or(WallTime::max()) > turn->second.waiting_since;
 }
 
+x86::Effect RemoteThreads::execute(RemoteThread& remote_thread, std::span<char, kPageSize> page, bool watched,
+                                   const Moment& now) {
+  RemoteExec& exec = remote_thread.exec;
+  RemoteExecution& execution = exec.execution;
+  x86::EarlyLoads early;
+  // Only its first run may use them, since that one may see a change.
+  if (const std::optional<Time> read = std::exchange(execution.variables_read, {}))
+    early = {execution.variables,
+             changes_.try_emplace(exec.page, now).first->second.since({exec.heard.epoch, *read})};
+  const auto changes = changes_.find(exec.page);
+  std::array<char, kPageSize> before;
+  if (changes != changes_.end()) std::ranges::copy(page, before.begin());
+  const x86::Effect effect = x86::run(execution.program, execution.registers, execution.page_address, page,
+                                      remote_thread.next, watched, early);
+  if (changes != changes_.end() && effect.changed) changes->second.add(before, page, now);
+  return effect;
+}
+
+void RemoteThreads::forget_changes(const PageSet& pages) {
+  absl::erase_if(changes_, [&](const auto& entry) { return pages.has(place_of(entry.first)); });
+}
+
 // One that changes the page and then waits is parked only the first time, so that run() ends.
 x86::Effect RemoteThreads::run_one(RemoteThread remote_thread, std::span<char, kPageSize> page,
                                    const Context& context) {
@@ -90,8 +112,7 @@ x86::Effect RemoteThreads::run_one(RemoteThread remote_thread, std::span<char, k
   const bool is_new = !std::exchange(remote_thread.begun, true);
   const bool awaited =
       std::ranges::any_of(parked_, [&](const RemoteThread& other) { return other.exec.page == exec.page; });
-  x86::Effect effect = x86::run(execution.program, execution.registers, execution.page_address, page,
-                                remote_thread.next, is_new && awaited);
+  x86::Effect effect = execute(remote_thread, page, is_new && awaited, context.step.moment);
   const x86::Effect ahead =
       effect.waiting || effect.looping ? x86::Effect() : forecast(execution, effect.next, page);
   effect.waiting |= ahead.waiting && !ahead.changed;

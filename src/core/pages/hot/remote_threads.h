@@ -5,6 +5,7 @@
 
 #include "model/machine.h"
 #include "pages/hot/heat.h"
+#include "pages/hot/recent_changes.h"
 #include "pages/protocol.h"
 
 namespace keyspan::pages {
@@ -13,8 +14,8 @@ namespace keyspan::pages {
 // page changes. After each change they run again, longest waiter first, so a spin lock is handed over in
 // order and costs its waiters no messages.
 //
-// A thread must load its own variables itself, so it may need several executions to take a lock. It is then
-// given a *turn*, until which younger loops on that page are parked before they run.
+// A thread must load its own variables itself once it has seen a change, so it may need several executions to
+// take a lock. It is then given a *turn*, until which younger loops on that page are parked before they run.
 class RemoteThreads {
  public:
   struct Context {
@@ -41,9 +42,12 @@ class RemoteThreads {
   void dismiss(absl::FunctionRef<bool(const RemoteThread&)> chosen, Step& step);
   void expel(const Origin& origin);
 
+  // The pages may now change by other means.
+  void forget_changes(const PageSet& pages);
+
   bool empty() const { return parked_.empty(); }
 
-  KS_FIELDS(parked_, turns_)
+  KS_FIELDS(parked_, turns_, changes_)
 
  private:
   struct Turn {
@@ -54,10 +58,13 @@ class RemoteThreads {
   };
 
   bool must_give_way(const RemoteExec& exec) const;
+  x86::Effect execute(RemoteThread& remote_thread, std::span<char, kPageSize> page, bool watched,
+                      const Moment& now);
   x86::Effect run_one(RemoteThread remote_thread, std::span<char, kPageSize> page, const Context& context);
 
   std::vector<RemoteThread> parked_;
   absl::btree_map<PageIndex, Turn> turns_;
+  absl::btree_map<PageIndex, RecentChanges> changes_;  // of pages whose visitors bring variables
 };
 
 }  // namespace keyspan::pages

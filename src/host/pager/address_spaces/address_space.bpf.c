@@ -64,6 +64,9 @@ struct task_struct {
   unsigned long nvcsw;
   struct mm_struct* mm;
   struct files_struct* files;
+  struct task_struct* group_leader;
+  struct list_head children;
+  struct list_head ptraced;
 };
 struct vm_area_struct {
   unsigned long vm_start;
@@ -139,6 +142,10 @@ SEC("iter/task") int read_thread(struct bpf_iter__task* context) {
       .flags = saved->flags,
       .rip = saved->ip,
       .users = BPF_CORE_READ(task, mm, mm_users.counter),
+      .is_addressee = BPF_CORE_READ(task, group_leader) == task ||
+                      BPF_CORE_READ(task, group_leader, mm) == NULL ||
+                      BPF_CORE_READ(task, children.next) != &task->children ||
+                      BPF_CORE_READ(task, ptraced.next) != &task->ptraced,
   };
   // It may have been about to sleep at first, but cannot have woken and slept again as well.
   const int still = asleep && BPF_CORE_READ(task, __state) != 0 && BPF_CORE_READ(task, nvcsw) - sleeps <= 1;

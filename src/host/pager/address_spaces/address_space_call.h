@@ -34,6 +34,10 @@ struct SleepingThread {
   __u64 flags;
   __u64 rip;
   __u32 users;  // of its address space
+
+  // The kernel may offer it first a signal for its whole process: it is the first thread, has children or
+  // tracees, or may inherit some because the first thread has gone.
+  __u8 is_addressee;
 };
 
 struct AddressSpaceCall {

@@ -102,7 +102,7 @@ std::optional<CodeReader::Reading> CodeReader::read(Space& space, HostThread hos
                                                     uint64_t address) {
   Files& files = files_of(space.id(), host);
   const std::optional<SleepingThread> thread = files.registers.read();
-  if (!thread || thread->users != 1) return std::nullopt;
+  if (!thread || (thread->users != 1 && thread->is_addressee != 0)) return std::nullopt;
   const uint64_t rip = thread->rip;
   x86::Span around{rip - kBytesBefore, rip + kBytesAfter};
   const std::string bytes = read_code(space, files, around, rip);
@@ -111,15 +111,15 @@ std::optional<CodeReader::Reading> CodeReader::read(Space& space, HostThread hos
   if (x86::stores(translation->program) && !is_writable(files.mappings, address))
     translation = translate(code, rip, false);
   if (translation->program.empty()) return std::nullopt;
-  return Reading{rip, std::move(translation)};
+  return Reading{rip, std::move(translation), thread->users != 1};
 }
 
 // Another process or a device can write any memory that the thread can. A private mapping of a file shows
 // others' changes to it, as a read-only attachment does, so of those only static data will do.
-void CodeReader::add_own_words(Space& space, HostThread host, const Reading& reading,
+bool CodeReader::add_own_words(Space& space, HostThread host, const Reading& reading,
                                pages::RemoteExecution& execution) {
   Files& files = files_of(space.id(), host);
-  const bool may_wait = x86::has_loop(execution.program);
+  const bool uses_variables = !reading.translation->fences || x86::has_loop(execution.program);
   KernelMapping mapping{};
   for (const uint8_t number : reading.translation->fixed_loads) {
     const x86::Instruction& load = reading.translation->program[number];
@@ -131,7 +131,7 @@ void CodeReader::add_own_words(Space& space, HostThread host, const Reading& rea
     const bool is_static =
         load.base == x86::kNone && load.index == x86::kNone && space.layout().find(place) == nullptr;
     const bool is_own = mapping.shared == 0 && (mapping.inode == 0 || is_static);
-    if (end > mapping.end || mapping.readable == 0 || !is_own || (mapping.writable != 0 && !may_wait))
+    if (end > mapping.end || mapping.readable == 0 || !is_own || (mapping.writable != 0 && !uses_variables))
       continue;
     auto& words = mapping.writable != 0 ? execution.variables : execution.registers.constants;
     if (words.size() == x86::kMaxConstants ||
@@ -140,6 +140,13 @@ void CodeReader::add_own_words(Space& space, HostThread host, const Reading& rea
     const std::string bytes = read_memory(space, files, {place, end});
     words.push_back({place, {bytes.begin(), bytes.end()}});
   }
+  if (reading.translation->fences || execution.variables.empty()) return false;
+  // If the others are still the same, they were so as the last was read.
+  return std::all_of(execution.variables.begin(), execution.variables.end() - 1,
+                     [&](const x86::Constant& word) {
+                       return read_memory(space, files, {word.address, word.address + word.bytes.size()}) ==
+                              std::string(word.bytes.begin(), word.bytes.end());
+                     });
 }
 
 CodeReader::Files& CodeReader::files_of(AddressSpaceId space, HostThread host) {

@@ -26,15 +26,16 @@ class CodeReader {
   struct Reading {
     uint64_t rip = 0;
     std::shared_ptr<const x86::Translation> translation;
+    bool has_siblings = false;
   };
 
-  // Empty unless the thread sleeps at an instruction that can be translated, not in a system call, and has
-  // its memory to itself. The translation stores only if the program may write the page at `address`.
+  // Empty unless the thread sleeps at an instruction that can be translated, not in a system call, and
+  // ThreadStops may hold it. The translation stores only if the program may write the page at `address`.
   std::optional<Reading> read(Space& space, HostThread host, const Mapping& mapping, uint64_t address);
 
   // Adds the constants and variables to the remote execution of a thread that has been stopped since
-  // `reading`.
-  void add_own_words(Space& space, HostThread host, const Reading& reading,
+  // `reading`. Returns whether the thread could have loaded all those variables now.
+  bool add_own_words(Space& space, HostThread host, const Reading& reading,
                      pages::RemoteExecution& execution);
 
   // Whether the memory that the thread has now is known to show that page of the file at `address`.

@@ -5,6 +5,7 @@
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <csignal>
 
 #include "os/ptrace.h"
 #include "programs/proc.h"
@@ -50,7 +51,7 @@ bool RemoteExecs::begin(const pages::Fault& fault, HostThread host, Space& space
                         uint64_t address, const FileId& file) {
   if (execs_.contains(fault.thread)) return false;
   std::optional<CodeReader::Reading> code = code_.read(space, host, mapping, address);
-  if (!code || !stops_.stop(host.thread)) return false;
+  if (!code || !stops_.stop(host.thread, code->has_siblings)) return false;
   execs_[fault.thread] = {fault, host, space.id(), address, std::move(*code), file};
   return true;
 }
@@ -92,7 +93,7 @@ std::optional<pages::RemoteExecution> RemoteExecs::pack(RemoteExec& exec) {
   const Saved& saved = exec.registers;
   if (saved.cs != k64BitCode || (saved.eflags & (kSingleStepFlag | kAlignmentCheckFlag)) != 0)
     return std::nullopt;
-  const auto& [program, vectors, fixed_loads] = *exec.code.translation;
+  const auto& [program, vectors, fixed_loads, fences] = *exec.code.translation;
   x86::Registers registers{.flags = saved.eflags & ~kResumeFlag, .rip = saved.rip};
   for (size_t i = 0; i < kGeneral.size(); ++i) registers.general[i] = saved.*kGeneral[i];
   if (!x86::place_in_page(program.front(), registers, exec.page_address)) return std::nullopt;
@@ -107,7 +108,10 @@ std::optional<pages::RemoteExecution> RemoteExecs::pack(RemoteExec& exec) {
     if (!x86::well_formed(program, registers)) return std::nullopt;  // floating point may trap
   }
   pages::RemoteExecution execution{program, std::move(registers), exec.page_address};
-  if (Space* space = spaces_.find(exec.space)) code_.add_own_words(*space, exec.host, exec.code, execution);
+  const Time before = wiring_.now();
+  Space* space = spaces_.find(exec.space);
+  if (space != nullptr && code_.add_own_words(*space, exec.host, exec.code, execution))
+    execution.variables_read = before;
   return execution;
 }
 
@@ -151,13 +155,18 @@ void RemoteExecs::let_go(uint32_t thread, bool needs_page) {
 void RemoteExecs::sweep() {
   code_.sweep();
   std::vector<uint32_t> doomed;
+  std::vector<uint32_t> gone;
   for (auto& [thread, exec] : execs_) {
     if (exec.killed_at < wiring_.now() - kLongestDeath) stops_.release(std::exchange(exec.host, {}).thread);
-    if (exec.killed_at == kNever && exec.sent < wiring_.now() - kLongHold && doom(exec.host.thread)) {
+    // A sibling could give the signal a handler. One that runs exec changes its id, and so never reports.
+    if (exec.code.has_siblings) {
+      if (exec.sent == kNever && tgkill(exec.host.process, exec.host.thread, 0) != 0) gone.push_back(thread);
+    } else if (exec.killed_at == kNever && exec.sent < wiring_.now() - kLongHold && doom(exec.host.thread)) {
       exec.killed_at = wiring_.now();
       doomed.push_back(thread);
     }
   }
+  for (const uint32_t thread : gone) let_go(thread, false);
   for (const uint32_t thread : doomed) wiring_.cache->cancel_remote_exec(thread);
 }
 

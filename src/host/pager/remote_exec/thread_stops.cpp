@@ -7,6 +7,8 @@
 #include <csignal>
 
 #include "os/ptrace.h"
+#include "pager/remote_exec/seize.h"
+#include "programs/proc.h"
 
 namespace keyspan::pager {
 namespace {
@@ -25,6 +27,16 @@ bool is_interrupt(int status) {
   return WIFSTOPPED(status) && event_of(status) == PTRACE_EVENT_STOP && WSTOPSIG(status) == SIGTRAP;
 }
 
+// A thread that leaves a stop takes any signal that is pending for its process, even if the kernel has woken
+// another thread for it. Faults' signals and libc's own are sent to one thread.
+bool could_steal_a_signal(pid_t thread) {
+  uint64_t signals = programs::proc::due_signals(thread).catchable;
+  for (const int signal :
+       {SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE, SIGSEGV, SIGPIPE, SIGXFSZ, SIGSYS, 32, 33})
+    signals &= ~(uint64_t{1} << (signal - 1));
+  return signals != 0;
+}
+
 void detach_unused(pid_t thread, int status) {
   if (!WIFSTOPPED(status)) return;
   // The thread may have gone on into a system call just before it was interrupted.
@@ -41,8 +53,8 @@ ThreadStops::ThreadStops(os::EventLoop& loop, std::function<void(pid_t, bool)> o
       signals_(watch_children()),
       watch_(loop.watch(signals_.get(), EPOLLIN, [this](uint32_t) { on_signal(); })) {}
 
-bool ThreadStops::stop(pid_t thread) {
-  if (ptrace(PTRACE_SEIZE, thread, 0, PTRACE_O_TRACEEXIT) != 0) return false;
+bool ThreadStops::stop(pid_t thread, bool has_siblings) {
+  if (!(has_siblings ? !could_steal_a_signal(thread) && seize_promptly(thread) : seize(thread))) return false;
   ptrace(PTRACE_INTERRUPT, thread, 0, 0);
   threads_[thread] = State::Stopping;
   return true;

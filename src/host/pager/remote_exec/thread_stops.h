@@ -13,8 +13,8 @@ namespace keyspan::pager {
 // is killed stops again before anything can show that it has ended. Ids are those of the agent's pid
 // namespace. Every thread of the agent must block SIGCHLD.
 //
-// A thread must be its process's only one. Otherwise the kernel would give the others its signals, ignored
-// ones too, and one of them could wait for it in exec, with a lock that stop() needs.
+// A thread that has siblings must not be SleepingThread::is_addressee. The kernel would pass a signal that it
+// offered to a held thread on to the others, even an ignored one.
 class ThreadStops {
  public:
   // `on_stop` answers stop(). The thread is `held` unless a signal came first, and is then on its way again.
@@ -22,8 +22,9 @@ class ThreadStops {
   ThreadStops(os::EventLoop& loop, std::function<void(pid_t thread, bool held)> on_stop,
               std::function<void(pid_t)> on_killed);
 
-  // False if the thread is gone, or has a tracer.
-  bool stop(pid_t thread);
+  // False if the thread is gone, or has a tracer. Among siblings, also if one is in exec, or the stop could
+  // make the thread run a handler in place of another.
+  bool stop(pid_t thread, bool has_siblings);
 
   // May come before on_stop, which is then not called.
   void release(pid_t thread);
