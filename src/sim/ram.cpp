@@ -58,9 +58,12 @@ void Ram::resume(const pages::Fault& fault, std::span<const PageRange> ranges, A
   threads_->end_fault(fault.thread, false);
 }
 
-std::vector<PageRange> Ram::foresee_writes(const pages::Fault& fault) {
+pages::Prospect Ram::foresee(const pages::Fault& fault) {
   if (threads_ == nullptr || KS_BAD_LUCK("ram: a thread's code cannot be read")) return {};
-  return threads_->bound_writes(fault.thread);
+  pages::Prospect prospect;
+  for (const PageRange range : threads_->bound_writes(fault.thread))
+    prospect.writes.push_back({fault.segment, range});
+  return prospect;
 }
 
 void Ram::fail(const pages::Fault& fault) {

@@ -38,7 +38,7 @@ class Ram final : public pages::Memory {
   void fill_zeros(pages::SegmentId segment, pages::PageRange range) override;
   void resume(const pages::Fault& fault, std::span<const pages::PageRange> ranges,
               pages::Access access) override;
-  std::vector<pages::PageRange> foresee_writes(const pages::Fault& fault) override;
+  pages::Prospect foresee(const pages::Fault& fault) override;
   void fail(const pages::Fault& fault) override;
   void begin_remote_exec(const pages::Fault& fault) override {
     if (threads_ != nullptr) threads_->begin_remote_exec(fault);

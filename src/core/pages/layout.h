@@ -12,11 +12,6 @@
 
 namespace keyspan::pages {
 
-struct SegmentRange {
-  SegmentId segment = 0;
-  PageRange range;
-};
-
 struct ExtentId {
   SegmentId segment = 0;
   uint64_t index = 0;

@@ -93,10 +93,10 @@ class FakeMemory final : public Memory {
     wake(fault.thread, State::Running);
   }
 
-  std::vector<PageRange> foresee_writes(const Fault& fault) override {
+  Prospect foresee(const Fault& fault) override {
     const PageIndex first = std::max(bound_to_write.first, fault.page);
     if (first != fault.page || first >= bound_to_write.end()) return {};
-    return {{first, bound_to_write.end() - first}};
+    return {{{fault.segment, {first, bound_to_write.end() - first}}}};
   }
 
   void fail(const Fault& fault) override { wake(fault.thread, State::Failed); }

@@ -45,12 +45,17 @@ struct super_block {
 struct inode {
   struct super_block* i_sb;
   unsigned long i_ino;
+  unsigned short i_mode;
+  unsigned i_rdev;
+  long long i_size;
 };
 struct file {
   struct inode* f_inode;
   void* private_data;
+  long long f_pos;
 };
 struct fdtable {
+  unsigned max_fds;
   struct file** fd;
 };
 struct files_struct {
@@ -59,7 +64,16 @@ struct files_struct {
 struct pt_regs {
   unsigned long ax, cx, dx, bx, sp, bp, si, di, r8, r9, r10, r11, r12, r13, r14, r15, flags, ip, orig_ax;
 };
+struct thread_struct {
+  unsigned long fsbase;
+};
+struct k_sigaction {};  // starts with its handler
+struct sighand_struct {
+  struct k_sigaction action[64];
+};
 struct task_struct {
+  struct thread_struct thread;
+  struct sighand_struct* sighand;
   unsigned __state;
   unsigned long nvcsw;
   struct mm_struct* mm;
@@ -81,6 +95,14 @@ struct bpf_iter__task {
 #pragma clang attribute pop
 
 enum { kReaderShift = 8, kReadable = 1, kWritable = 2, kMayShare = 0x80, kBusy = 16 };
+enum {
+  kRead = 0,
+  kPread = 17,
+  kFileType = 0170000,
+  kRegular = 0100000,
+  kCharacters = 0020000,
+  kZeros = 1 << 20 | 5
+};
 
 struct AddressSpaceCall call SEC(".data.call");
 
@@ -129,26 +151,68 @@ SEC("iter/task") int find_mapping(struct bpf_iter__task* context) {
   return 1;
 }
 
+static long clip_read(struct task_struct* task, struct vm_area_struct* area, void* unused) {
+  const __u64 end = (BPF_CORE_READ(area, vm_flags) & kWritable) != 0 ? BPF_CORE_READ(area, vm_end) : 0;
+  if (call.thread.read_end > end) call.thread.read_end = end;
+  return 0;
+}
+
+// Only a regular file or /dev/zero is sure to give all that it has. Those of /sys claim to have one page.
+// The file's position stays at the start of a read until the call ends.
+static __always_inline __u64 bytes_to_read(const struct task_struct* task, const struct pt_regs* saved) {
+  const __u64 most = 0x7ffff000;
+  const __u64 wanted = saved->dx < most ? saved->dx : most;
+  const struct fdtable* table = BPF_CORE_READ(task, files, fdt);
+  const __u32 descriptor = saved->di;
+  if ((saved->orig_ax != kRead && saved->orig_ax != kPread) || descriptor >= BPF_CORE_READ(table, max_fds))
+    return 0;
+  const struct file* file = NULL;
+  bpf_probe_read_kernel(&file, sizeof(file), BPF_CORE_READ(table, fd) + descriptor);
+  const struct inode* inode = BPF_CORE_READ(file, f_inode);
+  const unsigned type = BPF_CORE_READ(inode, i_mode) & kFileType;
+  if (type == kCharacters && BPF_CORE_READ(inode, i_rdev) == kZeros) return wanted;
+  const __u64 size = BPF_CORE_READ(inode, i_size);
+  __u64 position = BPF_CORE_READ(file, f_pos);
+  if (saved->orig_ax == kPread) position = call.thread.general[10];
+  if (type != kRegular || size <= 4096 || position >= size) return 0;
+  return size - position < wanted ? size - position : wanted;
+}
+
+static __always_inline void read_the_rest(struct task_struct* task, const struct pt_regs* saved) {
+  const char* actions =
+      (const char*)BPF_CORE_READ(task, sighand) + bpf_core_field_offset(struct sighand_struct, action);
+  for (int i = 0; i < 64; ++i)
+    bpf_probe_read_kernel(&call.thread.handlers[i], sizeof(__u64),
+                          actions + i * bpf_core_type_size(struct k_sigaction));
+  const __u64 length = bytes_to_read(task, saved);
+  call.thread.read_start = saved->si;
+  call.thread.read_end = saved->si + length;
+  if (length == 0 || bpf_find_vma(task, call.address, clip_read, NULL, 0) != 0) call.thread.read_end = 0;
+}
+
 SEC("iter/task") int read_thread(struct bpf_iter__task* context) {
   struct task_struct* task = context->task;
   if (task == NULL) return 0;
   const unsigned long sleeps = BPF_CORE_READ(task, nvcsw);
   const int asleep = BPF_CORE_READ(task, __state) != 0;
   const struct pt_regs* saved = (const struct pt_regs*)bpf_task_pt_regs(task);
-  call.thread = (struct SleepingThread){
-      .general = {saved->ax, saved->cx, saved->dx, saved->bx, saved->sp, saved->bp, saved->si, saved->di,
-                  saved->r8, saved->r9, saved->r10, saved->r11, saved->r12, saved->r13, saved->r14,
-                  saved->r15},
-      .flags = saved->flags,
-      .rip = saved->ip,
-      .users = BPF_CORE_READ(task, mm, mm_users.counter),
-      .is_addressee = BPF_CORE_READ(task, group_leader) == task ||
-                      BPF_CORE_READ(task, group_leader, mm) == NULL ||
-                      BPF_CORE_READ(task, children.next) != &task->children ||
-                      BPF_CORE_READ(task, ptraced.next) != &task->ptraced,
-  };
+  const __u64 general[] = {saved->ax,  saved->cx,  saved->dx,  saved->bx, saved->sp,  saved->bp,
+                           saved->si,  saved->di,  saved->r8,  saved->r9, saved->r10, saved->r11,
+                           saved->r12, saved->r13, saved->r14, saved->r15};
+  __builtin_memcpy(call.thread.general, general, sizeof(general));
+  call.thread.flags = saved->flags;
+  call.thread.rip = saved->ip;
+  call.thread.fs_base = BPF_CORE_READ(task, thread.fsbase);
+  call.thread.sleeps = sleeps;
+  call.thread.users = BPF_CORE_READ(task, mm, mm_users.counter);
+  call.thread.in_call = (long)saved->orig_ax >= 0;
+  call.thread.is_addressee = BPF_CORE_READ(task, group_leader) == task ||
+                             BPF_CORE_READ(task, group_leader, mm) == NULL ||
+                             BPF_CORE_READ(task, children.next) != &task->children ||
+                             BPF_CORE_READ(task, ptraced.next) != &task->ptraced;
+  if (call.address != 0) read_the_rest(task, saved);
   // It may have been about to sleep at first, but cannot have woken and slept again as well.
   const int still = asleep && BPF_CORE_READ(task, __state) != 0 && BPF_CORE_READ(task, nvcsw) - sleeps <= 1;
-  call.error = still && (long)saved->orig_ax < 0 ? 0 : -kBusy;
+  call.error = still ? 0 : -kBusy;
   return 1;
 }

@@ -74,6 +74,13 @@ uint64_t ProcessMappings::memory() {
 }
 
 std::optional<SleepingThread> ThreadRegisters::read() {
+  std::optional<SleepingThread> thread = read_fully(0);
+  if (thread && thread->in_call != 0) thread.reset();
+  return thread;
+}
+
+std::optional<SleepingThread> ThreadRegisters::read_fully(uint64_t address) {
+  probe().call->address = address;
   bpf_iter_link_info threads{};
   threads.task.tid = thread_;
   if (thread_ == 0 || !iterate(iterator_, probe().read_thread, threads) || probe().call->error != 0)

@@ -50,6 +50,9 @@ class ThreadRegisters {
   // Empty unless it sleeps outside any system call.
   std::optional<SleepingThread> read();
 
+  // Empty unless it sleeps. Its fault is at `address`.
+  std::optional<SleepingThread> read_fully(uint64_t address);
+
  private:
   pid_t thread_;
   os::Fd iterator_;

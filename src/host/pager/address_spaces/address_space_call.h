@@ -28,16 +28,24 @@ struct KernelMapping {
   __u8 shared;
 };
 
-// A thread that sleeps in a fault, outside any system call.
+// A thread that sleeps in a fault.
 struct SleepingThread {
   __u64 general[16];  // in the processor's own order
   __u64 flags;
   __u64 rip;
-  __u32 users;  // of its address space
+  __u64 fs_base;
+  __u64 sleeps;  // how often it has begun to
+  __u32 users;   // of its address space
+  __u8 in_call;
 
   // The kernel may offer it first a signal for its whole process: it is the first thread, has children or
   // tracees, or may inherit some because the first thread has gone.
   __u8 is_addressee;
+
+  // Only if it is read fully.
+  __u64 handlers[64];  // of each signal
+  __u64 read_start;    // what its system call is bound to fill from a file, in the mapping of its fault
+  __u64 read_end;
 };
 
 struct AddressSpaceCall {

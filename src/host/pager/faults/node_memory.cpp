@@ -59,6 +59,7 @@ void NodeMemory::on_trap(Space& space, const Mapping& mapping, const Trap& trap)
       thread.waiting->access >= fault.access && thread.attachment == segments_.attachment(fault.segment)) {
     return;
   }
+  prover_.cancel(trap.thread);
   thread.since = wiring_.now();
   thread.address = trap.address;
   fault.may_exec_remotely = thread.since >= thread.remote_execs_from && fault.access == trap.access;
@@ -76,7 +77,17 @@ void NodeMemory::on_trap(Space& space, const Mapping& mapping, const Trap& trap)
       segments_.file(fault.segment).is_destroyed(fault.page)) {
     segments_.discard(fault.segment, fault.page);
   }
+  const pid_t host = wiring_.cache->wants_proof(fault) ? own_thread(space, fault.thread) : 0;
+  if (host == 0) return wiring_.cache->fault(fault);
+  prover_.prove(fault, space, host, spaces_.user(space.id()), trap.address);
+}
+
+void NodeMemory::on_proof(const Fault& fault, std::optional<pages::Prospect> prospect) {
+  const Site site = locate(fault);
+  if (!prospect || site.mapping == nullptr) return finish(fault, site);
+  prospect_ = std::move(*prospect);
   wiring_.cache->fault(fault);
+  prospect_ = {};
 }
 
 bool NodeMemory::waits_its_turn(const Fault& fault) {
@@ -108,31 +119,11 @@ bool NodeMemory::is_update(const Thread& thread, const Fault& fault, Space& spac
   }
   const auto left = loads_to_read_.find(fault.segment);
   if (left == loads_to_read_.end()) return false;
-  const bool updates =
-      std::ranges::any_of(foresee_stores(space, fault.thread, address, false), [&](x86::Span span) {
-        return span.start / kPageSize <= address / kPageSize && address / kPageSize * kPageSize < span.end;
-      });
+  const HostThread host{spaces_.owner(space.id()).host_pid, own_thread(space, fault.thread)};
+  const bool updates = host.thread != 0 && execs_.code().stores_soon(space, host, address);
   left->second = updates ? kLoadsToRead : left->second - 1;
   if (left->second == 0) loads_to_read_.erase(left);
   return updates;
-}
-
-std::vector<x86::Span> NodeMemory::foresee_stores(Space& space, uint32_t thread, uint64_t address, bool far) {
-  const pid_t host = own_thread(space, thread);
-  if (host == 0) return {};
-  return execs_.code().foresee_stores(space, {spaces_.owner(space.id()).host_pid, host}, address, far);
-}
-
-std::vector<PageRange> NodeMemory::foresee_writes(const Fault& fault) {
-  const Site site = locate(fault);
-  if (site.mapping == nullptr) return {};
-  const Mapping& mapping = *site.mapping;
-  std::vector<PageRange> ranges;
-  for (const auto [start, end] : foresee_stores(*site.space, fault.thread, site.address, true)) {
-    if (start < mapping.start || end > mapping.end) continue;
-    ranges.push_back({mapping.page_at(start), mapping.page_at(end - 1) + 1 - mapping.page_at(start)});
-  }
-  return ranges;
 }
 
 // In a pid namespace of its own making, a thread can have the id of another user's.
@@ -435,12 +426,14 @@ Time NodeMemory::next_deadline() const {
       std::ranges::any_of(fillings_, std::bind_front(&NodeMemory::is_ready, this)) ||
       std::ranges::any_of(held_back_, [&](const auto& entry) { return can_go_on(entry.second); });
   return has_news ? Time()
-                  : std::min(io_holds_.next_deadline(), delayed_.empty() ? kNever : delayed_.begin()->first);
+                  : std::min({io_holds_.next_deadline(), prover_.next_deadline(),
+                              delayed_.empty() ? kNever : delayed_.begin()->first});
 }
 
 bool NodeMemory::poll() {
   io_holds_.poll();
   follow_drops();
+  const bool proved = prover_.poll();
   while (!delayed_.empty() && delayed_.begin()->first <= wiring_.now()) {
     const Site site = locate({.cookie = delayed_.extract(delayed_.begin()).value().second});
     if (site.space != nullptr) site.space->userfault().wake(site.address, kPageSize);
@@ -454,7 +447,7 @@ bool NodeMemory::poll() {
   });
   const bool looked = io_holds_.stale_copies().poll();
   const bool mapped = map_fillings(std::bind_front(&NodeMemory::is_ready, this));
-  const bool worked = revival_.poll() || looked || mapped || woken > 0 || !execs_to_start_.empty();
+  const bool worked = revival_.poll() || proved || looked || mapped || woken > 0 || !execs_to_start_.empty();
   for (const Fault& fault : std::exchange(execs_to_start_, {})) start_remote_exec(fault);
   if (!std::exchange(deaths_settled_, false)) return worked;
   awaiting_deaths_ = false;
@@ -469,6 +462,7 @@ void NodeMemory::fetch_for_revival(const Space& space, const Mapping& mapping, u
 
 void NodeMemory::sweep() {
   execs_.sweep();
+  prover_.sweep();
   lock_turns_.sweep(wiring_.now());
   unlocks_.sweep();
   io_holds_.sweep();
@@ -478,12 +472,14 @@ void NodeMemory::sweep() {
     if (wiring_.server->has_thread(static_cast<pid_t>(entry.first))) return false;
     wiring_.cache->forget_thread(entry.first);
     unlocks_.forget(entry.first);
+    prover_.forget(entry.first);
     return true;
   });
 }
 
 void NodeMemory::end() {
   execs_.end();
+  prover_.end();
   execs_to_start_.clear();
   held_back_.clear();
   delayed_.clear();

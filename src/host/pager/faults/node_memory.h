@@ -13,6 +13,7 @@
 #include "pager/futex/lock_turns.h"
 #include "pager/futex/unlock_watch.h"
 #include "pager/io_holds/io_holds.h"
+#include "pager/proofs/prover.h"
 #include "pager/remote_exec/remote_execs.h"
 
 namespace keyspan::pager {
@@ -47,7 +48,7 @@ class NodeMemory final : public pages::Memory {
   void fill_zeros(pages::SegmentId segment, pages::PageRange range) override;
   void resume(const pages::Fault& fault, std::span<const pages::PageRange> ranges,
               pages::Access access) override;
-  std::vector<pages::PageRange> foresee_writes(const pages::Fault& fault) override;
+  pages::Prospect foresee(const pages::Fault& /*fault*/) override { return std::exchange(prospect_, {}); }
   void fail(const pages::Fault& fault) override;
   void fail_for_memory(const pages::Fault& fault) override;
   void begin_remote_exec(const pages::Fault& fault) override { execs_to_start_.push_back(fault); }
@@ -91,7 +92,7 @@ class NodeMemory final : public pages::Memory {
   bool waits_its_turn(const pages::Fault& fault);
   std::optional<HeldLock> lock_to_free(const pages::Fault& fault, uint64_t address) const;
   bool is_update(const Thread& thread, const pages::Fault& fault, Space& space, uint64_t address);
-  std::vector<x86::Span> foresee_stores(Space& space, uint32_t thread, uint64_t address, bool far);
+  void on_proof(const pages::Fault& fault, std::optional<pages::Prospect> prospect);
   pid_t own_thread(const Space& space, uint32_t thread) const;  // its host id, or 0
   struct Dropping {
     pages::Leaving leaving;
@@ -145,6 +146,8 @@ class NodeMemory final : public pages::Memory {
   absl::btree_set<std::pair<Time, uint64_t>> delayed_;  // by it: until when, and the fault's cookie
   RemoteExecs execs_;
   std::vector<pages::Fault> execs_to_start_;
+  Prover prover_{wiring_, std::bind_front(&NodeMemory::on_proof, this)};
+  pages::Prospect prospect_;  // of the fault that the cache is being told of
   absl::flat_hash_map<uint32_t, Thread> threads_;
   absl::flat_hash_map<pages::SegmentId, unsigned> loads_to_read_;  // see is_update
   std::list<Dropping> dropping_;

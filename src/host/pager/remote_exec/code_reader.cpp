@@ -16,22 +16,11 @@ constexpr size_t kMaxKnown = 4096;
 // Of code around the faulting instruction.
 constexpr uint64_t kBytesBefore = 192;
 constexpr uint64_t kBytesAfter = 320;
-constexpr uint64_t kBytesOfALoop = 1536;  // each way
 
-// Of the stack, around its pointer.
-constexpr uint64_t kRedZone = 128;
-constexpr uint64_t kFrame = 2048;
-
-constexpr size_t kStepsToAnUpdate = 48;
 constexpr size_t kMaxPresent = 64;
 
 bool is_writable(ProcessMappings& mappings, uint64_t address) {
   return mappings.at(address).value_or(KernelMapping{}).writable != 0;
-}
-
-bool is_private(ProcessMappings& mappings, uint64_t address) {
-  const std::optional<KernelMapping> mapping = mappings.at(address);
-  return mapping && mapping->shared == 0;
 }
 
 }  // namespace
@@ -44,7 +33,7 @@ bool CodeReader::maps_page(AddressSpaceId space, HostThread host, uint64_t addre
 
 // Unlike process_vm_readv, a read of this file never waits for a userfaultfd. But a page may have to come
 // from a file system. The result is cut short where the memory cannot be read.
-std::string CodeReader::read_memory(Space& space, Files& files, x86::Span span) {
+std::string CodeReader::read_memory(Space& space, Files& files, x86::ahead::Span span) {
   const auto read = [thread = files.thread, memory = files.memory, span] {
     if (!*memory) *memory = os::open_proc(thread, "mem");
     std::string bytes(span.end - span.start, 0);
@@ -62,7 +51,7 @@ std::string CodeReader::read_memory(Space& space, Files& files, x86::Span span) 
 }
 
 // Narrows `span` to what is known to be executable: the page at `rip`, and others of the same mapping.
-std::string CodeReader::read_code(Space& space, Files& files, x86::Span& span, uint64_t rip) {
+std::string CodeReader::read_code(Space& space, Files& files, x86::ahead::Span& span, uint64_t rip) {
   const uint64_t page = rip / kPageSize * kPageSize;
   KernelMapping code{.start = page, .end = page + kPageSize};
   if (span.start < code.start || span.end > code.end) {
@@ -74,28 +63,15 @@ std::string CodeReader::read_code(Space& space, Files& files, x86::Span& span, u
   return read_memory(space, files, span);
 }
 
-std::vector<x86::Span> CodeReader::foresee_stores(Space& space, HostThread host, uint64_t address, bool far) {
+bool CodeReader::stores_soon(Space& space, HostThread host, uint64_t address) {
   Files& files = files_of(space.id(), host);
   const std::optional<SleepingThread> thread = files.registers.read();
-  if (!thread) return {};
-  x86::Registers registers{.flags = thread->flags, .rip = thread->rip};
-  std::ranges::copy(thread->general, registers.general.begin());
-  x86::Span around{thread->rip - (far ? kBytesOfALoop : 0),
-                   thread->rip + (far ? kBytesOfALoop : kBytesAfter)};
-  const std::string code = read_code(space, files, around, thread->rip);
-  const uint64_t top = registers.general[x86::kRsp] - kRedZone;
-  // Whoever else can write the stack can end a loop by a flag there.
-  const bool knows_stack = far && thread->users == 1 && is_private(files.mappings, top + kRedZone);
-  const std::string stack = knows_stack ? read_memory(space, files, {top, top + kFrame}) : "";
-  std::vector<x86::Span> spans = x86::foresee_stores({around.start, code}, registers, {top, stack},
-                                                     far ? x86::kUsualSteps : kStepsToAnUpdate);
-  if (spans.empty()) return spans;
-
-  const KernelMapping mapping = files.mappings.at(address).value_or(KernelMapping{});
-  for (x86::Span& span : spans)
-    span = {std::max<uint64_t>(span.start, mapping.start), std::min<uint64_t>(span.end, mapping.end)};
-  std::erase_if(spans, [&](x86::Span span) { return span.start >= span.end || mapping.writable == 0; });
-  return spans;
+  if (!thread) return false;
+  x86::ahead::ThreadStart start{.flags = thread->flags, .rip = thread->rip, .fs_base = thread->fs_base};
+  std::ranges::copy(thread->general, start.general.begin());
+  x86::ahead::Span around{thread->rip, thread->rip + kBytesAfter};
+  return x86::ahead::stores_soon(read_code(space, files, around, thread->rip), start, address) &&
+         is_writable(files.mappings, address);
 }
 
 std::optional<CodeReader::Reading> CodeReader::read(Space& space, HostThread host, const Mapping& mapping,
@@ -104,7 +80,7 @@ std::optional<CodeReader::Reading> CodeReader::read(Space& space, HostThread hos
   const std::optional<SleepingThread> thread = files.registers.read();
   if (!thread || (thread->users != 1 && thread->is_addressee != 0)) return std::nullopt;
   const uint64_t rip = thread->rip;
-  x86::Span around{rip - kBytesBefore, rip + kBytesAfter};
+  x86::ahead::Span around{rip - kBytesBefore, rip + kBytesAfter};
   const std::string bytes = read_code(space, files, around, rip);
   const x86::Code code{around.start, bytes};
   auto translation = translate(code, rip, !mapping.read_only);

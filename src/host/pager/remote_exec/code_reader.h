@@ -10,7 +10,8 @@
 #include "os/fd.h"
 #include "pager/address_spaces/space.h"
 #include "pager/storage/segment_file.h"
-#include "x86/foresee.h"
+#include "x86/lookahead/lookahead.h"
+#include "x86/translate.h"
 
 namespace keyspan::pager {
 
@@ -42,9 +43,8 @@ class CodeReader {
   bool maps_page(AddressSpaceId space, HostThread host, uint64_t address, const FileId& file,
                  pages::PageIndex page);
 
-  // What a sleeping thread is bound to write in the mapping that holds `address`. It looks `far` ahead, or
-  // only as far as the store of an `a[i] += x`.
-  std::vector<x86::Span> foresee_stores(Space& space, HostThread host, uint64_t address, bool far);
+  // Whether a thread that sleeps at a load is about to store to the page at `address`, as in `a[i] += x`.
+  bool stores_soon(Space& space, HostThread host, uint64_t address);
 
   // Closes the files of threads that have not been read since the last sweep.
   void sweep();
@@ -65,8 +65,8 @@ class CodeReader {
     std::shared_ptr<const x86::Translation> translation;
   };
 
-  static std::string read_memory(Space& space, Files& files, x86::Span span);
-  static std::string read_code(Space& space, Files& files, x86::Span& span, uint64_t rip);
+  static std::string read_memory(Space& space, Files& files, x86::ahead::Span span);
+  static std::string read_code(Space& space, Files& files, x86::ahead::Span& span, uint64_t rip);
   Files& files_of(AddressSpaceId space, HostThread host);
   std::shared_ptr<const x86::Translation> translate(const x86::Code& code, uint64_t rip, bool may_store);
 

@@ -1,7 +1,7 @@
 // The processor is the judge: real code runs on protected pages, and what is foreseen at each fault is
 // compared with the pages that it then writes.
 
-#include "x86/foresee.h"
+#include "x86/lookahead/lookahead.h"
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>
@@ -24,25 +24,25 @@
     return std::string_view(start, end);                                      \
   }()
 
-namespace keyspan::x86 {
+namespace keyspan::x86::ahead {
 namespace {
 
 constexpr size_t kPages = 512;
 constexpr size_t kBytes = kPages * kPageSize;
 
-struct Stop {
+struct Write {
   size_t page = 0;
-  Registers registers;
+  ThreadStart registers;
   std::array<char, 1024> stack{};
 };
 
 char* area = nullptr;
-std::array<Stop, kPages> stops;
+std::array<Write, kPages> stops;
 size_t stop_count = 0;
 
 void on_write(int /*signal*/, siginfo_t* info, void* context) {
   const greg_t* saved = static_cast<ucontext_t*>(context)->uc_mcontext.gregs;
-  Stop& stop = stops.at(stop_count++);
+  Write& stop = stops.at(stop_count++);
   stop.page = (static_cast<char*>(info->si_addr) - area) / kPageSize;
   size_t number = 0;
   for (const int name : {REG_RAX, REG_RCX, REG_RDX, REG_RBX, REG_RSP, REG_RBP, REG_RSI, REG_RDI, REG_R8,
@@ -57,6 +57,40 @@ void on_write(int /*signal*/, siginfo_t* info, void* context) {
   if (stop.page >= kPages || mprotect(area + stop.page * kPageSize, kPageSize, PROT_READ | PROT_WRITE) != 0)
     abort();
 }
+
+// The process as it was at a write: the code around it, the top of the stack, and the area as a segment.
+class Snapshot final : public Process {
+ public:
+  explicit Snapshot(const Write& write) : write_(write) {}
+
+  Region region(uint64_t address) override {
+    const auto base = reinterpret_cast<uint64_t>(area);
+    const uint64_t rip = write_.registers.rip;
+    for (const Region& one : {Region{base, base + kBytes, Region::Kind::Segment, true},
+                              {top(), top() + write_.stack.size(), Region::Kind::Steady, true},
+                              {(rip - 1024) / kPageSize * kPageSize,
+                               (rip + 1024) / kPageSize * kPageSize + kPageSize, Region::Kind::Steady}}) {
+      if (address >= one.start && address < one.end) return one;
+    }
+    return {};
+  }
+
+  bool read_page(uint64_t address, char* out) override {
+    if (address + kPageSize <= top() || address >= top() + write_.stack.size()) {
+      std::memcpy(out, reinterpret_cast<const char*>(address), kPageSize);
+    } else {
+      const uint64_t from = std::max(address, top());
+      std::string_view(write_.stack.data(), write_.stack.size())
+          .copy(out + (from - address), address + kPageSize - from, from - top());
+    }
+    return true;
+  }
+
+ private:
+  uint64_t top() const { return write_.registers.general[kRsp] - 128; }
+
+  const Write& write_;
+};
 
 class Foresee : public testing::Test {
  protected:
@@ -79,16 +113,15 @@ class Foresee : public testing::Test {
     stop_count = 0;
     work();
     std::set<size_t> written;
-    for (const Stop& stop : std::span(stops.data(), stop_count)) written.insert(stop.page);
+    for (const Write& stop : std::span(stops.data(), stop_count)) written.insert(stop.page);
     std::set<size_t> foreseen;
     size_t count = 0;
-    for (const auto& [page, registers, stack] : std::span(stops.data(), stop_count)) {
+    for (const Write& write : std::span(stops.data(), stop_count)) {
+      const size_t page = write.page;
       if (foreseen.contains(page) && below(16) != 0) continue;
       count += foreseen.contains(page) ? 0 : 1;
-      const uint64_t start = registers.rip - 1024;
-      const Code code{start, {reinterpret_cast<const char*>(start), 2048}};
-      const Code frame{registers.general[kRsp] - 128, {stack.data(), stack.size()}};
-      for (const Span span : foresee_stores(code, registers, frame)) {
+      Snapshot process(write);
+      for (const Span span : ahead_.prove(process, write.registers, page * kPageSize, 5000).writes) {
         const auto base = reinterpret_cast<uint64_t>(area);
         if (span.end <= base || span.start >= base + kBytes) continue;
         for (size_t next = (span.start - base) / kPageSize; next * kPageSize < span.end - base; ++next) {
@@ -119,6 +152,7 @@ class Foresee : public testing::Test {
   }
 
   std::mt19937_64 random_{static_cast<uint64_t>(testing::UnitTest::GetInstance()->random_seed())};
+  LookAhead ahead_;  // whose code keeps changing under it
   struct sigaction usual_{};
   char* code_ = static_cast<char*>(
       mmap(nullptr, 3 * kPageSize, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
@@ -182,16 +216,16 @@ TEST_F(Foresee, SeesTheLibrarysCopiesAndFills) {
 }
 
 TEST_F(Foresee, SeesAnUpdateAndAStringInstruction) {
-  const auto foreseen = [](std::string_view code) {
-    return foresee_stores({4096, code}, {.general = {0x10000, 0x1000, 0, 0, 0, 0, 0, 0x20000}, .rip = 4096},
-                          {});
+  const auto stores = [](std::string_view code, uint64_t address) {
+    return stores_soon(
+        code, {.general = {0x10000, 0x1000, 0, 0, 0, 0, 0, 0x20000}, .rip = 8190, .fs_base = 0x70000},
+        address);
   };
-  using Spans = std::vector<Span>;
-  EXPECT_EQ(foreseen(ASSEMBLE("vaddpd ymm0, ymm1, [rax]; add rax, 32; vmovupd [rax-32], ymm0")),
-            Spans({{0x10000, 0x10020}}));
-  EXPECT_EQ(foreseen(ASSEMBLE("fld qword ptr [rax]; faddp; fstp qword ptr [rax]")),
-            Spans({{0x10000, 0x10008}}));
-  EXPECT_EQ(foreseen(ASSEMBLE("rep stosq")), Spans({{0x20000, 0x28000}}));
+  EXPECT_TRUE(stores(ASSEMBLE("vaddpd ymm0, ymm1, [rax]; add rax, 32; vmovupd [rax-32], ymm0"), 0x10000));
+  EXPECT_TRUE(stores(ASSEMBLE("fld qword ptr [rax]; faddp; fstp qword ptr [rax]"), 0x10000));
+  EXPECT_FALSE(stores(ASSEMBLE("fld qword ptr [rax]; faddp; fstp qword ptr [rax]"), 0x11000));
+  EXPECT_TRUE(stores(ASSEMBLE("rep stosq"), 0x27fff));
+  EXPECT_FALSE(stores(ASSEMBLE("rep stosq"), 0x28000));
   for (const std::string_view code :
        {ASSEMBLE("mov rax, [rax]; mov [rax], rcx"), ASSEMBLE("mov rcx, [rax]; mov fs:[rax], rcx"),
         ASSEMBLE("mov rcx, [rax]; test rcx, rcx; jz 9f; mov [rax], rcx"),
@@ -200,7 +234,36 @@ TEST_F(Foresee, SeesAnUpdateAndAStringInstruction) {
         ASSEMBLE("vmovups [rax]%{k1%}, zmm0"), ASSEMBLE("std; rep stosb"), ASSEMBLE("bts [rax], rcx"),
         ASSEMBLE("repne scasb"), ASSEMBLE("lodsb; mov [rsi], ecx"), ASSEMBLE("xor ecx, ecx; rep movsb"),
         ASSEMBLE("prefetchw [rax]"), ASSEMBLE("clflush [rax]")})
-    EXPECT_EQ(foreseen(code), Spans()) << testing::PrintToString(code);
+    for (const uint64_t address : {0, 0x10000, 0x20000})
+      EXPECT_FALSE(stores(code, address)) << testing::PrintToString(code);
+}
+
+// Its laps differ, so each is run, and the proof is worth keeping.
+TEST(KeptProofs, ServeAgainUnlessAnInputThatMattersHasChanged) {
+  area = reinterpret_cast<char*>(0x1000'0000);
+  const std::string_view code = ASSEMBLE(
+      "xor ecx, ecx; 1: mov rax, rcx; imul rax, rax; mov [rdi+rax], dl; add rdx, [rsp+8]; inc rcx; cmp rcx, "
+      "[rsp]; jl 1b; syscall");
+  Write write{.registers = {.rip = reinterpret_cast<uint64_t>(code.data())}};
+  write.registers.general[kRsp] = 0x2000'0800;
+  write.registers.general[7] = 0x1000'0000;
+  LookAhead ahead;
+  const auto prove = [&](uint64_t step, uint64_t laps) {
+    write.registers.general[kRdx] = step;
+    std::memcpy(&write.stack[128], &laps, 8);
+    std::memcpy(&write.stack[136], &step, 8);
+    Snapshot process(write);
+    return ahead.prove(process, write.registers, 0x1000'0000, 60'000);
+  };
+  const Proof first = prove(1, 1025);
+  EXPECT_EQ(first.writes, std::vector<Span>({{0x1000'0000, 0x1010'1000}}));
+  prove(2, 1025);
+  const Proof third = prove(3, 1025);
+  EXPECT_EQ(third.writes, first.writes);
+  EXPECT_LT(third.steps, first.steps / 10);
+  EXPECT_EQ(prove(4, 513).writes, std::vector<Span>({{0x1000'0000, 0x1004'1000}}));
+  write.registers.general[7] += kPageSize;
+  EXPECT_EQ(prove(4, 513).writes, std::vector<Span>({{0x1000'1000, 0x1004'2000}}));
 }
 
 TEST_F(Foresee, IsNotFooledByALoopThatEndsEarly) {
@@ -255,4 +318,4 @@ TEST_F(Foresee, IsNotFooledByRandomLoops) {
 }
 
 }  // namespace
-}  // namespace keyspan::x86
+}  // namespace keyspan::x86::ahead

@@ -1,0 +1,137 @@
+#include "x86/lookahead/lookahead.h"
+
+#include <cstring>
+
+#include "x86/lookahead/runner.h"
+
+namespace keyspan::x86::ahead {
+
+namespace {
+
+constexpr size_t kMostOps = 50'000;
+constexpr size_t kMostKeptProofs = 32;
+constexpr size_t kMostIgnoredWords = 64;
+constexpr size_t kMostRunsOfEvidence = 256;
+constexpr uint64_t kStepsWorthKeeping = 2000;
+constexpr unsigned kMostWidenings = 6;
+constexpr uint64_t kStepsToAnUpdate = 300;  // most of which pay for the view
+constexpr uint64_t kStepsForAPage = 500;
+
+// It holds again whenever its inputs, but for the ignored ones, are the same.
+struct KeptProof {
+  ThreadStart start;
+  Ignored ignored;
+  Evidence evidence;
+  Proof proof;
+  unsigned widenings = 0;
+};
+
+// The inputs that differ now. Empty if some of them cannot be ignored.
+std::optional<Ignored> changes_since(const KeptProof& kept, View& view, const ThreadStart& start) {
+  if (start.fs_base != kept.start.fs_base || start.handlers != kept.start.handlers ||
+      start.general[kRsp] != kept.start.general[kRsp] || (start.flags & kDirectionFlag) != 0 ||
+      std::ranges::any_of(kept.evidence.regions,
+                          [&](const Region& old) { return view.region(old.start) != old; }))
+    return std::nullopt;
+  Ignored changes{.flags = !kept.ignored.flags && start.flags != kept.start.flags};
+  for (unsigned i = 0; i < start.general.size(); ++i) {
+    if (start.general[i] != kept.start.general[i]) changes.registers |= 1U << i & ~kept.ignored.registers;
+  }
+  std::array<char, kPageSize> now;
+  for (const auto& [address, bytes] : kept.evidence.memory) {
+    if (!view.copy(address, now.data(), bytes.size())) return std::nullopt;
+    for (size_t at = 0; at < bytes.size(); at += Evidence::kWord) {
+      if (std::memcmp(&now[at], &bytes[at], Evidence::kWord) == 0) continue;
+      if (!view.region(address).writable || changes.memory.size() == kMostIgnoredWords) return std::nullopt;
+      changes.memory.push_back({address + at, address + at + Evidence::kWord});
+    }
+  }
+  return changes;
+}
+
+// A process of which only some code is known. All else counts as a segment, so no load gives a value.
+class Glimpse final : public Process {
+ public:
+  Glimpse(std::string_view code, uint64_t rip) : code_(code), rip_(rip) {}
+
+  Region region(uint64_t address) override {
+    const uint64_t first = rip_ / kPageSize * kPageSize, end = rip_ + code_.size();
+    if (address >= first && address < end) return {first, end, Kind::Code};
+    return address < first ? Region{0, first, Kind::Segment, true}
+                           : Region{end, UINT64_MAX, Kind::Segment, true};
+  }
+
+  bool read_page(uint64_t address, char* out) override {
+    constexpr char kBreakpoint = '\xcc';
+    std::memset(out, kBreakpoint, kPageSize);
+    const uint64_t from = std::max(address, rip_);
+    code_.copy(out + (from - address), address + kPageSize - from, from - rip_);
+    return true;
+  }
+
+ private:
+  std::string_view code_;
+  uint64_t rip_;
+};
+
+}  // namespace
+
+struct LookAhead::Parts {
+  CodeCache code;
+  absl::flat_hash_map<std::pair<uint64_t, uint64_t>, KeptProof> kept;  // by rip and page
+
+  KeptProof run(Process& process, const ThreadStart& start, const Ignored& ignored, uint64_t budget) {
+    if (code.stale || code.ops.size() > kMostOps) code = {};
+    View view(process, code);
+    Proof proof = Runner(view, budget, kStepsForAPage).prove(start, ignored);
+    return {start, ignored, view.evidence(), std::move(proof)};
+  }
+};
+
+LookAhead::LookAhead() : parts_(std::make_unique<Parts>()) {}
+LookAhead::~LookAhead() = default;
+
+// A time step differs from the last in a few counters. Once it has given the same pages, it is proven again
+// with those unknown, and that proof serves the later steps.
+Proof LookAhead::prove(Process& process, const ThreadStart& start, uint64_t address, uint64_t budget) {
+  const std::pair key(start.rip, address / kPageSize);
+  const auto old = parts_->kept.find(key);
+  std::optional<Ignored> changes;
+  if (old != parts_->kept.end()) {
+    View view(process, parts_->code);
+    changes = changes_since(old->second, view, start);
+    old->second.proof.steps = view.cost();
+    if (changes && changes->empty()) return old->second.proof;
+  }
+
+  KeptProof made = parts_->run(process, start, {}, budget);
+  if (parts_->code.stale) made = parts_->run(process, start, {}, budget);
+  Proof proof = made.proof;
+  if (proof.steps < kStepsWorthKeeping || proof.stop == Stop::Budget ||
+      made.evidence.memory.size() > kMostRunsOfEvidence)
+    return proof;
+  if (changes && proof.writes == old->second.proof.writes) {
+    const KeptProof& last = old->second;
+    if (last.widenings == kMostWidenings) return proof;
+    changes->registers |= last.ignored.registers;
+    changes->flags |= last.ignored.flags;
+    changes->memory.insert(changes->memory.end(), last.ignored.memory.begin(), last.ignored.memory.end());
+    KeptProof wider = parts_->run(process, start, *changes, budget);
+    if (wider.proof.writes == proof.writes && wider.proof.reads == proof.reads) made = std::move(wider);
+    made.widenings = last.widenings + 1;
+  }
+  if (old == parts_->kept.end() && parts_->kept.size() == kMostKeptProofs)
+    parts_->kept.erase(parts_->kept.begin());
+  parts_->kept[key] = std::move(made);
+  return proof;
+}
+
+bool stores_soon(std::string_view code, const ThreadStart& start, uint64_t address) {
+  Glimpse process(code, start.rip);
+  CodeCache decoded;
+  View view(process, decoded);
+  return std::ranges::any_of(Runner(view, kStepsToAnUpdate, 0).prove(start, {}).writes,
+                             [&](Span span) { return span.start <= address && address < span.end; });
+}
+
+}  // namespace keyspan::x86::ahead

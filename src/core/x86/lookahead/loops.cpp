@@ -1,0 +1,153 @@
+// A trial runs one lap of a loop for all its laps at once. Whatever that lap relies on, such as the way that
+// a branch goes, is noted as a Limit, and the limits then say how many laps can be skipped. A trial may hold
+// others, so a nest of loops costs a few laps at each depth.
+
+#include <span>
+
+#include "x86/lookahead/runner.h"
+
+namespace keyspan::x86::ahead {
+
+namespace {
+
+constexpr uint64_t kMostLaps = uint64_t{1} << 30;
+
+}  // namespace
+
+State Runner::copy_of(const State& state) {
+  steps_ += 4 + state.cells.size() / 8;
+  return state;
+}
+
+void Runner::on_lap(State& state, std::vector<std::unique_ptr<Lap>>& laps) {
+  if (depth_ == kDepths) return;
+  if (steps_ < patience_[state.at].next_try) return;
+  std::erase_if(laps, [&](const auto& lap) { return lap->state.calls > state.calls; });
+  const auto last = std::ranges::find_if(laps, [&](const auto& lap) { return lap->state.at == state.at; });
+  if (last != laps.end()) {
+    const std::unique_ptr<Lap> before = std::move(*last);
+    laps.erase(last);
+    const uint64_t began = steps_;
+    if (skip_laps(state, *before)) return void(patience_[state.at] = {});
+    Patience& patience = patience_[state.at];
+    patience.next_try = steps_ + (steps_ - began) * std::min(patience.failures++ / 2, 8U);
+    if (patience.next_try > steps_) return;
+  }
+  laps.push_back(std::make_unique<Lap>(Lap{copy_of(state), steps_, losses_}));
+}
+
+template <class Visit>
+void Runner::pair_up(State& state, const State& other, Visit visit) {
+  for (int i = 0; i < 16; ++i) {
+    visit(state.general[i], other.general[i]);
+    for (int lane = 0; lane < 2 && (state.known_vectors >> i & 1) != 0; ++lane)
+      visit(state.vectors[i][lane], (other.known_vectors >> i & 1) != 0 ? other.vectors[i][lane] : kUnknown);
+  }
+  for (Cell& cell : state.cells) {
+    if (!cell.value.unknown()) visit(cell.value, peek(other, cell.start, cell.end - cell.start));
+  }
+  steps_ += 8 + state.cells.size() / 2;
+}
+
+bool Runner::confirm(State& start, const State& end, int d) {
+  bool all = true;
+  pair_up(start, end, [&](Value& value, const Value& next) {
+    if (!covers({value.now + value.step[d], value.width, value.step}, next)) value = kUnknown, all = false;
+  });
+  for (const Cell& cell : end.cells) {
+    const auto twin = first_after(start.cells, cell.start);
+    if ((twin != start.cells.end() && twin->start == cell.start && twin->end == cell.end) ||
+        is_forgotten(start, cell.start, cell.end))
+      continue;
+    put(start, cell.start, cell.end, kUnknown);
+    all = false;
+  }
+  return all;
+}
+
+Touch Runner::repeated(Touch touch, int d, uint64_t laps, bool solid) {
+  const int64_t step = std::exchange(touch.step[d], 0);
+  const uint64_t stride = std::abs(step), reach = stride * (laps - 1);
+  if (step < 0) touch.start -= reach, touch.end -= reach;
+  if (solid || stride < touch.end - touch.start + kPageSize) {
+    touch.end += reach;
+  } else if (touch.rows[1].count == 1) {
+    touch.rows[touch.rows[0].count == 1 ? 0 : 1] = {stride, laps};
+  }
+  return touch;
+}
+
+bool Runner::skip_laps(State& state, const Lap& before) {
+  const int d = depth_++;
+  const uint64_t lap_steps = steps_ - before.steps, deadline = deadline_;
+  const bool was_lossless = losses_ == before.losses;
+  std::vector<Touch> writes, reads, smears;
+  uint64_t laps = 0;
+  State start = copy_of(state);
+  {
+    Aside aside(*this);
+    start.flags.from = Flags::Nothing;
+    pair_up(start, before.state, [&](Value& value, const Value& old) {
+      if (value.unknown() || value.width != old.width || value.step != old.step) return;
+      value.step[d] = static_cast<int64_t>(value.now - old.now);
+      value = tamed(value);
+    });
+    for (int tries = 0; laps == 0 && tries < 6; ++tries) {
+      aside.discard();
+      const uint64_t forgotten = forgotten_, began = steps_;
+      deadline_ = std::min(deadline, steps_ + 4 * lap_steps + 400);
+      State end = copy_of(start);
+      if (!run(end, [&](const State& now) { return now.at == start.at || now.calls < start.calls - 2; }) ||
+          end.at != start.at)
+        break;
+      const uint64_t cost = steps_ - began;
+      if (was_lossless && losses_ != aside.losses) break;
+      if (!confirm(start, end, d)) continue;
+      laps = kMostLaps;
+      for (const Limit& limit : std::span(limits_).subspan(aside.limits)) {
+        const int64_t step = limit.step[d];
+        if (step != 0) laps = std::min(laps, 1 + (step > 0 ? limit.up : limit.down) / std::abs(step));
+      }
+      // A short loop is better run than skipped, if that would forget what it works out.
+      if (laps < 2 || (forgotten != forgotten_ && laps * cost < 2000) || (tries > 0 && laps * cost < 300)) {
+        laps = 0;
+        break;
+      }
+      smears = smears_.take();
+      bool clash = false;
+      for (Touch& smear : smears) {
+        smear = repeated(smear, d, laps, true);
+        if (smear.start >= smear.end) smear = {0, UINT64_MAX};
+        if (moves(smear.step)) continue;
+        for (const Span& load : std::span(loads_).subspan(aside.loads))
+          clash |= load.start < smear.end && smear.start < load.end;
+        put(start, smear.start, smear.end, kUnknown);
+      }
+      if (clash) laps = 0;
+    }
+    if (laps == 0 || laps == kMostLaps) aside.discard();
+    writes = writes_.take(), reads = reads_.take();
+    size_t kept = aside.limits;
+    for (Limit limit : std::span(limits_).subspan(aside.limits)) {
+      const int64_t step = std::exchange(limit.step[d], 0);
+      (step > 0 ? limit.up : limit.down) -= std::abs(step) * (laps - 1);
+      if (moves(limit.step)) limits_[kept++] = limit;
+    }
+    limits_.resize(kept);
+  }
+  deadline_ = deadline;
+  if (--depth_ == 0) loads_.clear();
+  if (laps == kMostLaps) stop(Stop::Endless);
+  if (laps == 0 || laps == kMostLaps) return false;
+  for (const Touch& touch : writes) writes_.add(repeated(touch, d, laps, false), 16);
+  for (const Touch& touch : reads) reads_.add(repeated(touch, d, laps, false), 32);
+  for (const Touch& smear : smears) {
+    if (moves(smear.step)) smears_.add(smear, 8, 1);
+  }
+  pair_up(start, start,
+          [&](Value& value, const Value&) { value.now += laps * std::exchange(value.step[d], 0); });
+  state = std::move(start);
+  return true;
+}
+
+}  // namespace keyspan::x86::ahead

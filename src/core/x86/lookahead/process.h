@@ -1,0 +1,91 @@
+#pragma once
+
+// What a proof starts from, and what it finds.
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "x86/program.h"
+
+namespace keyspan::x86::ahead {
+
+struct Span {
+  uint64_t start = 0;
+  uint64_t end = 0;
+
+  bool operator==(const Span&) const = default;
+};
+
+// One mapping of the thread's process.
+struct Region {
+  enum class Kind : uint8_t {
+    Foreign,   // unmapped, or shared but no segment: a store there may tell anybody anything
+    Unsteady,  // private, but somebody else may change it
+    Steady,    // only this thread's own stores change it
+    Code,      // may be run, but not loaded from
+    Segment,
+  };
+
+  uint64_t start = 0;
+  uint64_t end = 0;
+  Kind kind = Kind::Foreign;
+  bool writable = false;
+  uint64_t file_start = 0;  // where the start of its file is mapped
+
+  bool operator==(const Region&) const = default;
+};
+
+class Process {
+ public:
+  virtual ~Process() = default;
+  virtual Region region(uint64_t address) = 0;
+
+  // Never asked of a segment.
+  virtual bool read_page(uint64_t address, char* out) = 0;
+};
+
+inline constexpr uint64_t kDirectionFlag = 0x400;
+
+struct ThreadStart {
+  std::array<uint64_t, 16> general{};
+  uint64_t flags = 0;
+  uint64_t rip = 0;
+  uint64_t fs_base = 0;
+  std::vector<uint64_t> handlers;  // of signals, but for the next
+  uint64_t crash_handler = 0;      // probably ends the process, so it need not be understood in full
+};
+
+// Inputs that a proof takes as unknown, so that it holds whatever they are.
+struct Ignored {
+  uint16_t registers = 0;
+  bool flags = false;
+  std::vector<Span> memory;
+
+  bool empty() const { return registers == 0 && !flags && memory.empty(); }
+};
+
+// What ended a proof.
+enum class Stop : uint8_t {
+  SystemCall,
+  Atomic,
+  ForeignStore,
+  WildStore,      // to an unknown address
+  DataBranch,     // whose arms do not meet
+  DataLoop,       // whose end depends on unknown data
+  UnknownTarget,  // of a jump
+  Instruction,
+  Budget,
+  Far,  // enough pages are proven
+  Endless,
+};
+
+struct Proof {
+  std::vector<Span> writes;  // whole pages of segments, in order
+  std::vector<Span> reads;   // the same, but only likely
+  Stop stop = Stop::Instruction;
+  uint64_t stop_rip = 0;
+  uint64_t steps = 0;  // its cost, in instructions of about 45 ns
+};
+
+}  // namespace keyspan::x86::ahead

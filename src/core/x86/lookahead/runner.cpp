@@ -1,0 +1,75 @@
+#include "x86/lookahead/runner.h"
+
+#include "x86/lookahead/sharers.h"
+
+namespace keyspan::x86::ahead {
+
+namespace {
+
+constexpr uint64_t kMostSteps = 1'500'000;  // whatever it earns
+constexpr uint64_t kRedZone = 128;
+
+}  // namespace
+
+Proof Runner::prove(const ThreadStart& start, const Ignored& ignored) {
+  if ((start.flags & kDirectionFlag) != 0) return {};
+  fs_base_ = start.fs_base;
+  stack_ = view_.region(start.general[kRsp]);
+  if (start.crash_handler != 0) survey_handlers(view_, {start.crash_handler}, fs_base_, flags_of_handlers_);
+  if (!survey_handlers(view_, start.handlers, fs_base_, flags_of_handlers_)) view_.distrust_variables();
+
+  State state;
+  for (int i = 0; i < 16; ++i)
+    state.general[i] = (ignored.registers >> i & 1) != 0 ? kUnknown : Value{start.general[i]};
+  if (!ignored.flags) state.flags = {.from = Flags::Bits, .a = {start.flags}};
+  if (start.general[kRsp] > stack_.start + kRedZone)
+    put(state, stack_.start, start.general[kRsp] - kRedZone, kUnknown);
+  for (const Span span : ignored.memory) put(state, span.start, span.end, kUnknown);
+  state.at.op = view_.op_at(start.rip);
+  run(state, [](const State&) { return false; });
+  publish();
+  return {written_.spans(), read_.spans(), why_, why_rip_, steps_ + view_.cost()};
+}
+
+bool Runner::is_spent() const {
+  return steps_ + view_.cost() > std::min(budget_ + reward_ * written_.count, kMostSteps);
+}
+
+Runner::Flow Runner::stop(Stop why) {
+  if (!std::exchange(failed_, true)) why_ = why, why_rip_ = rip_;
+  return Flow::Stop;
+}
+
+bool Runner::run(State& state, absl::FunctionRef<bool(const State&)> done) {
+  std::vector<std::unique_ptr<Lap>> laps;
+  low_part_.arg = {};
+  for (;;) {
+    const Flow flow = step(state);
+    if (flow == Flow::Stop || done(state)) return low_part_.arg = {}, flow != Flow::Stop;
+    if (flow != Flow::Back) continue;
+    on_lap(state, laps);
+    if (asides_ == 0 && forks_.empty()) publish();
+    if (failed_) return false;
+  }
+}
+
+void Runner::publish() {
+  for (auto [list, pages] : {std::pair(&writes_, &written_), {&reads_, &read_}}) {
+    for (const Touch& touch : list->all) {
+      const Region where = view_.region(touch.start);
+      uint64_t rows = 0;
+      for (uint64_t i = 0; where.kind == Kind::Segment && i < touch.rows[1].count && rows < kMostPages; ++i) {
+        for (uint64_t j = 0; j < touch.rows[0].count && ++rows < kMostPages; ++j) {
+          const uint64_t offset = i * touch.rows[1].stride + j * touch.rows[0].stride;
+          if (touch.start + offset < where.end)
+            pages->add(touch.start + offset, std::min(touch.end + offset, where.end));
+        }
+      }
+      steps_ += rows;
+    }
+    list->all.clear();
+  }
+  if (written_.count >= kMostPages) stop(Stop::Far);
+}
+
+}  // namespace keyspan::x86::ahead

@@ -1,0 +1,150 @@
+#include "pager/proofs/prover.h"
+
+#include <csignal>
+
+#include "pager/proofs/live_process.h"
+
+namespace keyspan::pager {
+namespace {
+
+using pages::Prospect;
+using x86::ahead::Span;
+
+constexpr size_t kMostThreads = 256;
+constexpr ptrdiff_t kMostJobsOfAUser = 64;
+constexpr Duration kThreadMemory = 1min;
+constexpr uint64_t kMostCounted = 1024;  // misses, which pay for any proof
+
+x86::ahead::ThreadStart start_of(const SleepingThread& thread) {
+  const auto is_function = [](uint64_t handler) { return handler > reinterpret_cast<uint64_t>(SIG_IGN); };
+  x86::ahead::ThreadStart start{.flags = thread.flags, .rip = thread.rip, .fs_base = thread.fs_base};
+  std::ranges::copy(thread.general, start.general.begin());
+  if (is_function(thread.handlers[SIGSEGV - 1])) start.crash_handler = thread.handlers[SIGSEGV - 1];
+  for (const uint64_t handler : thread.handlers) {
+    if (is_function(handler) && handler != start.crash_handler) start.handlers.push_back(handler);
+  }
+  return start;
+}
+
+std::vector<pages::SegmentRange> ranges_of(std::span<const Span> spans, std::span<const Mapping> segments) {
+  std::vector<pages::SegmentRange> ranges;
+  for (const auto [start, end] : spans) {
+    for (auto next = std::ranges::upper_bound(segments, start, {}, &Mapping::end);
+         next != segments.end() && next->start < end; ++next) {
+      const pages::PageIndex first = next->page_at(std::max(start, next->start));
+      ranges.push_back({next->segment, {first, next->page_at(std::min(end, next->end) - 1) + 1 - first}});
+    }
+  }
+  return ranges;
+}
+
+// The kernel fills a buffer from its start, and no further than the program itself may write.
+Prospect rest_of_read(const SleepingThread& thread, Space& space, uint64_t address) {
+  if (address < thread.read_start || address >= thread.read_end) return {};
+  const Span rest{address, thread.read_end};
+  return {ranges_of({&rest, 1}, {space.layout().find(address), 1})};
+}
+
+}  // namespace
+
+void Prover::prove(const pages::Fault& fault, Space& space, pid_t host, uid_t user, uint64_t address) {
+  if (threads_.size() >= kMostThreads && !threads_.contains(fault.thread))
+    threads_.erase(
+        std::ranges::min_element(threads_, {}, [](const auto& entry) { return entry.second.last_miss; }));
+  Thread& thread = threads_[fault.thread];
+  if (thread.last_miss == Time() || thread.space != space.id()) thread = {space.id(), ThreadRegisters(host)};
+  thread.last_miss = wiring_.now();
+
+  const std::optional<SleepingThread> start = thread.registers.read_fully(address);
+  if (!start) return done_(fault, {});
+  if (start->in_call != 0) return done_(fault, rest_of_read(*start, space, address));
+  const std::optional<uint64_t> budget = thread.pace.on_miss(start->rip, address);
+  const bool is_stalled =
+      std::ranges::any_of(jobs_, [&](const auto& job) { return job->fault.thread == fault.thread; });
+  if (!budget || is_stalled || std::ranges::count(jobs_, user, &Job::user) >= kMostJobsOfAUser)
+    return done_(fault, {});
+
+  if (thread.ahead == nullptr) thread.ahead = std::make_unique<x86::ahead::LookAhead>();
+  const std::shared_ptr<Job> job(new Job{fault, user, wiring_.now() + kPatience, *start,
+                                         space.layout().runs(), std::move(thread.ahead)});
+  const bool began = pool_.run([job, host, address, budget] {
+    {
+      LiveProcess process(host, job->start.users == 1, job->segments);
+      job->proof = job->ahead->prove(process, start_of(job->start), address, *budget);
+    }
+    job->done = true;
+  });
+  began ? jobs_.push_back(job) : done_(fault, {});
+}
+
+void Prover::cancel(uint32_t thread) {
+  for (const auto& job : jobs_) {
+    if (job->fault.thread == thread) job->deadline = kNever;
+  }
+}
+
+// It may only have been about to sleep at the start.
+bool Prover::has_slept(const Job& job) {
+  const auto thread = threads_.find(job.fault.thread);
+  const std::optional<SleepingThread> now =
+      thread == threads_.end() ? std::nullopt : thread->second.registers.read();
+  return now && now->sleeps - job.start.sleeps <= 1 && now->rip == job.start.rip &&
+         std::ranges::equal(now->general, job.start.general);
+}
+
+Prospect Prover::accept(Job& job, bool is_valid) {
+  Prospect prospect;
+  if (is_valid)
+    prospect = {ranges_of(job.proof.writes, job.segments), ranges_of(job.proof.reads, job.segments)};
+  if (const auto thread = threads_.find(job.fault.thread); thread != threads_.end()) {
+    thread->second.ahead = std::move(job.ahead);
+    thread->second.pace.on_proof(job.start.rip, job.proof, misses_spared(prospect));
+  }
+  return prospect;
+}
+
+uint64_t Prover::misses_spared(const Prospect& prospect) const {
+  uint64_t lacking = 0;
+  for (const auto& [segment, range] : prospect.writes) {
+    const uint64_t stride = 1 + range.count / 32;
+    for (pages::PageIndex page = range.first; page < range.end() && lacking < kMostCounted; page += stride) {
+      if (wiring_.cache->right(segment, page) != pages::Access::Write) lacking += stride;
+    }
+  }
+  return lacking - std::min<uint64_t>(lacking, 1);
+}
+
+Time Prover::next_deadline() const {
+  Time first = kNever;
+  for (const auto& job : jobs_) first = std::min(first, job->done ? Time() : job->deadline);
+  return first;
+}
+
+bool Prover::poll() {
+  std::vector<std::pair<pages::Fault, std::optional<Prospect>>> due;
+  std::erase_if(jobs_, [&](const std::shared_ptr<Job>& job) {
+    const bool done = job->done;
+    const bool is_due = job->deadline != kNever && (done || job->deadline <= wiring_.now());
+    const bool is_valid = is_due && has_slept(*job);
+    Prospect prospect = done ? accept(*job, is_valid) : Prospect();
+    if (is_due) {
+      due.emplace_back(job->fault, is_valid ? std::optional(std::move(prospect)) : std::nullopt);
+      job->deadline = kNever;
+    }
+    return done;
+  });
+  for (auto& [fault, prospect] : due) done_(fault, std::move(prospect));
+  return !due.empty();
+}
+
+void Prover::sweep() {
+  absl::erase_if(threads_,
+                 [&](const auto& entry) { return wiring_.now() - entry.second.last_miss > kThreadMemory; });
+}
+
+void Prover::end() {
+  threads_.clear();
+  for (const auto& job : jobs_) job->deadline = kNever;
+}
+
+}  // namespace keyspan::pager

@@ -1,0 +1,42 @@
+"""The processor judges the look-ahead: no page that it claims may be left unwritten. See judge.cpp."""
+
+import os
+import random
+import subprocess
+
+import pytest
+from kernel_builds import WIDEST, build
+from localcluster import BIN
+from random_programs import program
+
+PROVABLE = ["axpyonly.f", "binstack.c", "copies.c", "fd3d.f", "fft.f", "gain.c", "handled.c", "nmo.c", "openmp.c", "openmp3d.f",
+            "rowptr.c", "saxpy.f", "sponge.c", "tridag.f"]
+OTHERS = ["alarmed.c", "checked.f", "despike.c", "header.c", "kirch.f", "mute.c", "qsorted.c", "scatter.c", "shell.f", "stolen.c",
+          "threaded.c"]
+WAYS = [f"{compiler} {flags}" for flags in ("-O0", "-O2", WIDEST, "-Os -fstack-protector-all") for compiler in ("gcc", "clang-19")]
+FIRST_SEED, SEEDS = map(int, os.environ.get("PROOF_SEEDS", "0 8").split())
+
+
+def judge(command, every=0):
+    settings = [f"LD_PRELOAD={BIN.parent}/tests/proofs/libjudge.so", f"JUDGE_EVERY={every}", "OMP_WAIT_POLICY=passive"]
+    done = subprocess.run(["unshare", "--ipc", "env", *settings, *map(str, command)], stderr=subprocess.PIPE, text=True, timeout=600)
+    assert done.returncode == 0, done.stderr
+    counts = {name: int(count) for name, count in (word.split("=") for word in done.stderr.split())}
+    assert counts["wrong"] == 0, counts
+    return counts
+
+
+@pytest.mark.parametrize("flags", ["-O0", "-O2", WIDEST])
+@pytest.mark.parametrize("kernel", PROVABLE + OTHERS)
+def test_a_kernel_writes_what_is_claimed(kernel, flags, tmp_path):
+    counts = judge([build(kernel, flags, tmp_path), 3, 1501, 300])
+    assert counts["written"] > 100
+    if kernel in PROVABLE and flags == "-O2":
+        assert counts["waits"] * 20 < counts["written"], counts
+
+
+@pytest.mark.parametrize("seed", range(FIRST_SEED, FIRST_SEED + SEEDS))
+def test_a_random_program_writes_what_is_claimed(seed, tmp_path):
+    (tmp_path / "random.c").write_text(program(random.Random(seed)))
+    subprocess.run([*WAYS[seed % len(WAYS)].split(), "-w", "-fwrapv", "random.c", "-o", "random", "-lm"], cwd=tmp_path, check=True)
+    assert judge([tmp_path / "random"], every=60)["claims"] > 100

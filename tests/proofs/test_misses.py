@@ -1,0 +1,32 @@
+"""On a cluster, programs that overwrite saved pages wait for few of them, and get the kernel's answer."""
+
+import pytest
+from kernel_builds import build
+from localcluster import BareKernel, LocalCluster
+
+STEPS = 3
+PAGES = 1501 * 700 * 4 // 4096  # in each array
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with LocalCluster(nodes=3) as made:
+        yield made
+
+
+@pytest.mark.parametrize("kernel,flags", [
+    ("sponge.c", "-O2"), ("fd3d.f", "-O2"), ("gain.c", "-O2"), ("handled.c", "-O0"), ("copies.c", "-O2"), ("freadin.c", "-O2"),
+    ("record.f", "-O2"), ("openmp.c", "-O3"), ("openmp3d.f", "-O2"),
+    ("sponge.c", "-O2 -static"), ("fd3d.f", "-O2 -static"), ("gain.c", "-O2 -static"), ("copies.c", "-O2 -static"),
+    ("record.f", "-O2 -static"),
+])
+def test_a_sweep_waits_for_few_of_its_pages(cluster, kernel, flags, tmp_path):
+    def misses():
+        return cluster.ask_agent(0, "activity")["counters"]["page_misses"]
+
+    command = [build(kernel, flags, tmp_path), STEPS, 1501, 700, 0]
+    before = misses()
+    checksum = cluster.run(0, command).stdout.split()[-1]
+    assert misses() - before < STEPS * PAGES / 8
+    with BareKernel() as bare:
+        assert checksum == bare.run(0, command).stdout.split()[-1]
