@@ -64,6 +64,6 @@ A model that wrote none of the product classed 0.5.0's 59 known issues, and adde
 
 ## Do the tests fail without the fixes?
 
-Some had never been seen to, so we ran 119 new test functions against 0.5.0's programs and scripts. 83 failed, among them those for the Slurm scripts, `ftok`, pinned pages and `restore-pages`. Three had not ended after 120 s.
+Some had never been seen to, so we ran 120 new test functions against 0.5.0's programs and scripts. 84 failed, among them those for the Slurm scripts, `ftok`, pinned pages and `restore-pages`. Four had not ended after 120 s.
 
-The other 33 passed. By their names and commits, they guard what 0.5.0 did right, or what a fix broke on its way. The exceptions are the tests of the warden and of thaws, whose stand-in agent had the new warden linked in, so this run says nothing about them.
+The other 32 passed. By their names and commits, they guard what 0.5.0 did right, or what a fix broke on its way. The exceptions are the tests of the warden and of thaws, whose stand-in agent had the new warden linked in, so this run says nothing about them.
