@@ -11,6 +11,7 @@
 
 #include "base/check.h"
 #include "base/reserve.h"
+#include "base/trial.h"
 
 namespace keyspan {
 namespace {
@@ -100,6 +101,7 @@ class Pool {
       KS_CHECK(region != MAP_FAILED);
       // Or cloning a warden would copy the page tables of every saved page, and commit their memory again.
       madvise(region, room_, MADV_DONTFORK);
+      if (KS_TRIAL("KS_THP")) madvise(region, room_, MADV_HUGEPAGE);
       next_ = static_cast<char*>(region);
     }
     room_ -= capacity;
