@@ -11,7 +11,6 @@
 
 #include "base/check.h"
 #include "base/reserve.h"
-#include "base/trial.h"
 
 namespace keyspan {
 namespace {
@@ -101,7 +100,6 @@ class Pool {
       KS_CHECK(region != MAP_FAILED);
       // Or cloning a warden would copy the page tables of every saved page, and commit their memory again.
       madvise(region, room_, MADV_DONTFORK);
-      if (KS_TRIAL("KS_THP")) madvise(region, room_, MADV_HUGEPAGE);
       next_ = static_cast<char*>(region);
     }
     room_ -= capacity;

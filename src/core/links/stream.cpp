@@ -3,7 +3,6 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/probe.h"
-#include "base/trial.h"
 
 namespace keyspan::links {
 namespace {
@@ -23,7 +22,7 @@ void OutStream::write(const Bytes& message) {
 }
 
 std::optional<Piece> OutStream::take(size_t most) {
-  if (unsent_.empty() || in_flight_.size() >= kWindow * (KS_TRIAL("KS_WINDOW") ? 4 : 1)) return std::nullopt;
+  if (unsent_.empty() || in_flight_.size() >= kWindow) return std::nullopt;
   Piece piece{acknowledged_ + in_flight_.size()};
   if (KS_BAD_LUCK("links: a message is cut in two")) most = std::min(most, unsent_.size() / 2 + 1);
   if (unsent_.size() <= most) {

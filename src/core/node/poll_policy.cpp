@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/trial.h"
-
 namespace keyspan::node {
 namespace {
 
@@ -58,7 +56,6 @@ void PollPolicy::on_answer(Time now) {
 }
 
 void PollPolicy::on_page_sent(Time now) {
-  if (KS_TRIAL("KS_NOPOLL")) return;
   if (now > pages_until_) {
     if (std::exchange(pages_until_, Time()) != Time()) pages_.on_miss();
     if (!pages_.take_chance()) return;

@@ -6,7 +6,6 @@
 #include <tuple>
 
 #include "base/probe.h"
-#include "base/trial.h"
 
 namespace keyspan::replication {
 namespace {
@@ -66,7 +65,6 @@ bool PageSteering::may_move(ShardId shard) const {
 }
 
 void PageSteering::count(ShardId shard, NodeId caller, int64_t sent, int64_t answered) {
-  if (KS_TRIAL("KS_NOSTEER")) return;
   if (sent < kPage && answered < kPage) return;
   const Time now = clock_.now();
   Traffic& seen = traffic(shard, now);

@@ -5,7 +5,6 @@
 
 #include "base/check.h"
 #include "base/codec.h"
-#include "base/trial.h"
 #include "transport/sockets.h"
 
 namespace keyspan::transport {
@@ -71,7 +70,7 @@ Transport::Transport(os::EventLoop& loop, const Address& self, const ClusterKey&
                         refuse(from,
                                "its datagrams are not sealed with this cluster's key and protocol version");
                       }}),
-      workers_(loop, os::Workers::worthwhile() * (KS_TRIAL("KS_SIMPLEX") ? 2 : 1)) {
+      workers_(loop, os::Workers::worthwhile()) {
   os::must(listen(tcp_.get(), SOMAXCONN), "cannot listen on " + to_string(self));
   // Edge-triggered, so that running out of descriptors does not make the loop spin.
   tcp_watch_ = loop.watch(tcp_.get(), EPOLLIN | EPOLLET, [this](uint32_t) { accept_all(); });
@@ -267,7 +266,6 @@ void Transport::on_hello(Wire& wire, const Bytes& frame) {
   wire.route.first = hello->address;
   if (is_doctor(hello->address)) return;
   wire.route.second = hello->lane;
-  if (KS_TRIAL("KS_SIMPLEX") && hello->lane == Lane::Bulk) return;
   if (auto old = routes_.find(wire.route); old != routes_.end() && old->second->accepted)
     close(*old->second, true);
   routes_.try_emplace(wire.route, &wire);

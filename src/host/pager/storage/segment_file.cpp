@@ -18,7 +18,6 @@
 #include "abi/pager_protocol.h"
 #include "base/check.h"
 #include "base/reserve.h"
-#include "base/trial.h"
 #include "pager/storage/lock_watch.h"
 #include "pages/layout.h"
 
@@ -92,7 +91,6 @@ struct SegmentFile::Inode {
 
   pages::PageSet read(uint64_t offset, size_t size, char* out) {
     pages::PageSet unread;
-    if (view != nullptr && size > kPageSize) return std::copy_n(view + offset, size, out), unread;
     while (size > 0) {
       ssize_t done = pread(fd.get(), out, size, offset);
       if (done < 0 && errno == EIO) {
@@ -129,7 +127,6 @@ struct SegmentFile::Inode {
   }
 
   os::Fd fd;
-  const char* view = nullptr;
   std::mutex gate;
   std::mutex mutex;
   std::mutex destroyed_mutex;
@@ -180,8 +177,6 @@ SegmentFile::SegmentFile(uint32_t key, uint64_t page_count, os::Workers* fillers
        "seal a segment's memfd");
   struct stat status{};
   must(fstat(inode_->fd.get(), &status), "examine a memfd");
-  if (KS_TRIAL("KS_VIEW"))
-    inode_->view = static_cast<char*>(mmap(nullptr, status.st_size, PROT_READ, MAP_SHARED, inode_->fd.get(), 0));
   id_ = {status.st_dev, status.st_ino};
 }
 
