@@ -18,6 +18,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [Moving a large shard](decisions/moving-large-shards.md)
 - [One memory budget for each agent](decisions/memory-budget.md)
 - [Moving a head to its caller](decisions/moving-heads.md)
+- [Putting a page shard's head at its writer](decisions/heads-at-writers.md)
 
 ### The council
 
@@ -154,6 +155,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [The final check](measurements/final-check.md)
 - [Hunting unlisted differences](measurements/hunting-unlisted-differences.md)
 - [What it costs to move a page](measurements/moving-a-page.md)
+- [What a save costs](measurements/cost-of-a-save.md)
 - [The open storm](measurements/open-storm.md)
 - [Page bandwidth on one machine](measurements/page-bandwidth.md)
 - [he roofline of a call](measurements/roofline-of-a-call.md)

@@ -27,15 +27,18 @@ class Workers {
   size_t unfinished() const { return unfinished_; }
   bool any_idle() const { return unfinished_ < most_threads_; }
 
-  // Whether the loop has lately been awake more than asleep. A hand-over costs two wake-ups, each of which
-  // may take a core from a program, so a loop that keeps up does better by itself.
-  bool needed() const { return available() && loop_.is_strained(); }
+  // Whether the job is long, or the loop has lately been awake more than asleep. A hand-over costs two
+  // wake-ups, each of which may take a core from a program, so a loop that keeps up does a short job better
+  // by itself.
+  bool needed_for(size_t bytes) const { return available() && (bytes >= kLongJob || loop_.is_strained()); }
 
   // Runs `work` on a worker, then `done` on the loop, where both are destroyed. Work begins in the order
   // given, and must not throw. If no thread can be started, the caller does it.
   void run(std::function<void()> work, std::function<void()> done);
 
  private:
+  static constexpr size_t kLongJob = size_t{512} << 10;
+
   struct Job {
     std::function<void()> work;
     std::function<void()> done;

@@ -221,7 +221,9 @@ void Transport::on_failure(Wire& wire, Connection::Failure failure) {
 // Calls and the council must not queue for a worker behind pages.
 bool Transport::lend(Wire& wire) {
   const bool bulk_lane = wire.route.second != Lane::Calls && wire.route.second != Lane::Council;
-  if (!bulk_lane || !wire.greeted || !wire.connection.has_bulk() || !workers_.needed()) return false;
+  if (!bulk_lane || !wire.greeted || !wire.connection.has_bulk() ||
+      !workers_.needed_for(wire.connection.queued_bytes()))
+    return false;
   wire.lent = true;
   wire.backlog = wire.connection.queued_bytes();
   wire.watch.set_events(EPOLLONESHOT);  // a hang-up cannot be masked, but is then reported only once

@@ -240,7 +240,7 @@ void SegmentFile::close(os::Workers& closer) {
 }
 
 bool SegmentFile::is_worth_a_job(const os::Workers* workers, uint64_t pages) {
-  if (pages < kShortestJob || workers == nullptr || !workers->needed()) return false;
+  if (pages < kShortestJob || workers == nullptr || !workers->needed_for(pages * kPageSize)) return false;
   std::erase_if(jobs_, std::mem_fn(&Job::done));
   return jobs_.size() < kMostJobs;
 }
