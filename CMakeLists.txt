@@ -29,7 +29,7 @@ foreach(component ${components})
   add_subdirectory(${directory})
 endforeach()
 # These start in their caller's environment. Only the older DT_RPATH comes before its LD_LIBRARY_PATH.
-foreach(program keyspan keyspan-doctor keyspan-profile keyspand)
+foreach(program keyspan keyspan-doctor keyspan-profile keyspan-spread keyspand)
   target_link_options(${program} PRIVATE LINKER:--disable-new-dtags,-rpath,/usr/lib/${CMAKE_LIBRARY_ARCHITECTURE})
 endforeach()
 add_subdirectory(packaging)

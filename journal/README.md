@@ -121,6 +121,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [Freezing and fencing a node's programs](decisions/freeze-and-fence.md)
 - [Keeping pids inside a node's range](decisions/pid-ranges.md)
 - [Entering a node](decisions/entering-a-node.md)
+- [Spreading a suite's workers](decisions/spreading-workers.md)
 - [Guarding the agent against its own users](decisions/guarding-the-agent.md)
 - [Bringing ssh logins into Keyspan](decisions/ssh-logins.md)
 - [Packaging and stopping](decisions/packaging.md)

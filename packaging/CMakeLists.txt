@@ -2,7 +2,7 @@
 # private folder. Only `keyspan` and `keyspand` are linked into the PATH.
 set(home lib/keyspan)
 set(executable OWNER_READ OWNER_WRITE OWNER_EXECUTE GROUP_READ GROUP_EXECUTE WORLD_READ WORLD_EXECUTE)
-install(TARGETS keyspan keyspand keyspan-doctor keyspan-profile imaging DESTINATION ${home}/bin)
+install(TARGETS keyspan keyspand keyspan-doctor keyspan-profile keyspan-spread imaging DESTINATION ${home}/bin)
 install(TARGETS keyspan-enter DESTINATION ${home}/bin PERMISSIONS ${executable} SETUID)
 install(TARGETS keyspan_shim keyspan_login keyspan_sshd DESTINATION ${home}/lib)
 foreach(link bin/keyspan sbin/keyspand)

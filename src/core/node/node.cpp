@@ -93,6 +93,7 @@ void Node::on_map_changed(const MapChange& change) {
 void Node::on_admitted(const Origin& origin, PidRange pids, Time deadline) {
   KS_CHECK(!caller_);
   caller_.emplace(map().settings, origin, clock_, router_, static_cast<sysv::PageHooks&>(*this));
+  origin_ = origin;
   router_.begin(origin, *caller_, cache_);
   cache_.begin(origin, router_);
   host_.on_admitted(pids, deadline);

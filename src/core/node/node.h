@@ -75,6 +75,8 @@ class Node final : public NetworkListener,
   // Until then, a program somewhere is likely to be waiting on how fast this node answers.
   Time eager_until() const { return poll_policy_.until(); }
 
+  const Origin& origin() const { return origin_; }  // the present or the last incarnation
+
   // Ends the incarnation, whose programs are all dead, and asks for a new one. Open calls get no result.
   void programs_gone();
 
@@ -138,6 +140,7 @@ class Node final : public NetworkListener,
   }
 
   const NodeId id_;
+  Origin origin_;
   const Clock& clock_;
   Host& host_;
   council::Participant council_;

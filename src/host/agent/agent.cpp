@@ -5,8 +5,10 @@
 
 #include <fstream>
 
+#include "abi/entry_protocol.h"
 #include "admin/client.h"
 #include "agent/peer_messages.h"
+#include "agent/spread/spreader.h"
 #include "os/foreign.h"
 
 namespace keyspan::agent {
@@ -33,6 +35,7 @@ Agent::Agent(os::EventLoop& loop, const Config& config, const node::Options& opt
              std::vector<ListedName> names)
     : loop_(loop),
       run_dir_(config.run_dir),
+      spreading_(config.spread),
       transport_(loop, options.identity.address, transport::ClusterKey::read(config.key_file)),
       disk_(loop, config.data_dir),
       pager_(loop, run_dir_),
@@ -47,6 +50,8 @@ Agent::Agent(os::EventLoop& loop, const Config& config, const node::Options& opt
               std::bind_front(&Agent::revive_everywhere, this));
   spdlog::info("{} listens on {}", options.identity.name, to_string(options.identity.address));
 }
+
+Agent::~Agent() = default;
 
 Agent::Ending Agent::run() {
   loop_.run(*this);
@@ -178,6 +183,8 @@ void Agent::serve(PidRange pids) {
   server_->set_device_finder(std::bind_front(&devices::Translator::translate, devices_.get()));
   server_->set_signal_router([this](const programs::Signal& signal, std::function<void(int)> done) {
     if (ProgramSearch::is_request(signal)) return diagnosis_.program_search().ask(signal, done);
+    if (Spreader::is_flush(signal))
+      return spreader_->flush(signal.target, signal.sender, [done] { done(0); });
     remote_kill_.send(signal, std::move(done));
   });
   listings_ = std::make_unique<listings::Folder>(loop_, *node_.caller(), run_dir_, space_of);
@@ -186,6 +193,11 @@ void Agent::serve(PidRange pids) {
   profiler_ = std::make_unique<profile::Profiler>(loop_, *server_, pager_, [this](sysv::KeySpaceId space) {
     return warden_->space_tags().name_of(space);
   });
+  const bool is_local_cluster = exists(run_dir_ / warden::kOwnShm);
+  const Spreading spreading = spreading_.value_or(is_local_cluster ? Spreading::On : Spreading::Off);
+  spreader_ = std::make_unique<Spreader>(
+      SpreadContext{loop_, node_, *server_, *warden_, run_dir_, is_local_cluster, spreading, node_.origin()},
+      broadcast_);
   apply_limits();
 }
 
@@ -197,6 +209,7 @@ void Agent::apply_limits() {
 
 void Agent::stop_serving() {
   let_programs_go();
+  spreader_.reset();
   profiler_.reset();
   adviser_.reset();
   pager_.end();
@@ -214,6 +227,7 @@ void Agent::on_map_changed() {
   broadcast_.on_map_changed();
   remote_kill_.on_map_changed();
   remote_wake_.on_map_changed();
+  if (spreader_) spreader_->on_map_changed();
   follow_drain();
 }
 
@@ -253,6 +267,8 @@ void Agent::on_peer_message(NodeId from, const Bytes& peer_message) {
       return remote_kill_.on_peer_message(from, body);
     case Subject::Wake:
       return remote_wake_.on_peer_message(from, body);
+    case Subject::Spread:
+      return spreader_ ? spreader_->on_peer_message(from, body) : Spreader::refuse(node_, from, body);
     case Subject::Broadcast:
       return broadcast_.on_peer_message(from, body);
   }
@@ -267,6 +283,7 @@ void Agent::let_programs_go() {
 
 void Agent::kill_programs(const std::string& why) {
   if (!warden_ || std::exchange(killing_, true)) return;
+  spreader_->on_programs_killed();
   warden_->kill_programs(why);
   if (listings_) listings_->let_readers_go();
 }
@@ -347,6 +364,7 @@ std::string Agent::left_behind() {
 void Agent::on_programs_gone(const std::string& why) {
   spdlog::warn("this node's programs are gone: {}", why);
   killing_ = programs_gone_ = true;
+  spreader_->on_programs_killed();
   const Member* self = node_.map().find(node_.id());
   const bool may_save = hands_over() && self != nullptr && self->incarnation != kNoIncarnation;
   if (!may_save || !(ending_ || draining_)) {

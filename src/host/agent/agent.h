@@ -34,6 +34,8 @@
 
 namespace keyspan::agent {
 
+class Spreader;
+
 // Joins a Node to Linux: its network and disk, and for each incarnation a warden and its programs.
 class Agent final : public os::Task, node::Host {
  public:
@@ -43,6 +45,8 @@ class Agent final : public os::Task, node::Host {
   // running one answers soon.
   Agent(os::EventLoop& loop, const Config& config, const node::Options& options,
         std::vector<ListedName> names);
+
+  ~Agent() override;
 
   // Serves until stop(), or until the cluster has no more use for this agent. Throws what a stop had to leave
   // behind.
@@ -74,6 +78,7 @@ class Agent final : public os::Task, node::Host {
   Diagnosis& diagnosis() { return diagnosis_; }
   programs::Server* server() { return server_.get(); }
   profile::Profiler* profiler() { return profiler_.get(); }  // whenever there is a server
+  Spreader* spreader() { return spreader_.get(); }           // likewise
 
   bool poll() override;
   Time prepare_to_sleep() override;
@@ -106,13 +111,14 @@ class Agent final : public os::Task, node::Host {
 
   os::EventLoop& loop_;
   const std::filesystem::path run_dir_;
+  const std::optional<Spreading> spreading_;
   transport::Transport transport_;
   disk::RecordFile disk_;
   pager::Pager pager_;
   Debris debris_;
   node::Node node_;
   ProcMirror proc_mirror_{loop_, run_dir_};
-  RemoteKill remote_kill_{node_, proc_mirror_, server_, warden_};
+  RemoteKill remote_kill_{node_, proc_mirror_, server_, warden_, spreader_};
   OutsideKeys outside_keys_{loop_, node_};
   RemoteWake remote_wake_{node_, pager_};
   Diagnosis diagnosis_{*this};
@@ -132,6 +138,7 @@ class Agent final : public os::Task, node::Host {
   std::unique_ptr<programs::Server> server_;
   std::unique_ptr<profile::Profiler> profiler_;
   std::unique_ptr<profile::Adviser> adviser_;
+  std::unique_ptr<Spreader> spreader_;
   std::unique_ptr<warden::Warden> warden_;  // last, so that the programs die before what serves them
   std::optional<PidRange> unserved_;  // admitted with these pids, but a shortage has kept it from serving
   Time serve_at_ = kNever;

@@ -47,6 +47,17 @@ Setter flag(bool& field) {
   };
 }
 
+Setter spreading(std::optional<Spreading>& field) {
+  return [&field](const toml::node& value) {
+    const std::map<std::string, Spreading> choices{
+        {"off", Spreading::Off}, {"slurm", Spreading::WithinSlurmJobs}, {"on", Spreading::On}};
+    const auto choice = choices.find(value.value_or(std::string()));
+    if (choice == choices.end()) return R"("off", "slurm" or "on")";
+    field = choice->second;
+    return "";
+  };
+}
+
 // A flag whose other value lost announced data. A file may still state the safe one.
 Setter removed_flag(bool safe) {
   return [safe](const toml::node& value) {
@@ -80,6 +91,7 @@ std::map<std::string, Setter> setters(Config& config) {
       {"domain", text(config.domain)},
       {"metrics", text(config.metrics)},
       {"memory_mb", number(config.memory, 256, int64_t{1} << 30, int64_t{1} << 20)},
+      {"spread", spreading(config.spread)},
       {"copies", number(settings.copies, 2, 3)},
       {"lease_ms", number(settings.lease, 2000, 600'000, 1ms)},
       {"pids_per_node", number(settings.pids_per_node, 1000, 1'000'000)},

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "agent/spread/setting.h"
 #include "council/membership/pid_ranges.h"
 #include "node/node.h"
 
@@ -24,8 +25,9 @@ struct Config {
   std::string name;    // empty: the host name
   std::string domain;
   bool first_start = false;
-  std::string metrics;  // "off", or an address; empty: loopback, on the port after the node's own
-  int64_t memory = 0;   // 0: what the machine and the cgroup allow
+  std::string metrics;              // "off", or an address; empty: loopback, on the port after the node's own
+  int64_t memory = 0;               // 0: what the machine and the cgroup allow
+  std::optional<Spreading> spread;  // none: off, except in a local cluster
   // No copies stands for two, or one if this node alone is the council.
   Settings settings{.copies = 0, .pids_per_node = council::kGradedPids};
   pages::CacheOptions cache{.capacity = 0};  // 0: half of the machine's memory

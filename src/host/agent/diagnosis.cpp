@@ -9,6 +9,7 @@
 #include "agent/agent.h"
 #include "agent/drain_room.h"
 #include "agent/inspection.h"
+#include "agent/process_list.h"
 
 namespace keyspan::agent {
 namespace {
@@ -71,6 +72,13 @@ bool Diagnosis::serve(const Json& request, uint32_t user, Reply reply) {
     list_pages(user, patience(kPagePatienceMs), reply);
   } else if (command == "roll-call" || command == "callers") {
     agent_.broadcast().ask({{"command", command}, {"user", user}}, patience(kBroadcastPatienceMs), reply);
+  } else if (command == "processes") {
+    ask_every_node({{"command", command}, {"user", user}}, patience(kBroadcastPatienceMs), reply);
+  } else if (command == "node-names") {
+    Json names = Json::array();
+    for (const auto& [id, member] : agent_.node().map().members) names.push_back(member.name);
+    std::sort(names.begin(), names.end());
+    reply({{"names", names}});
   } else if (command == "profile") {
     const int window = std::clamp<int>(request.at("window_ms"), 1, profile::kLongestWindow / 1ms);
     ask_every_node({{"command", command}, {"user", user}, {"window_ms", window}},
@@ -147,6 +155,8 @@ void Diagnosis::answer(const Json& question, const Reply& reply) {
   if (command == "revive")
     return agent_.pager().revive(question.at("segment"), [reply] { reply(Json::object()); });
   if (command == "callers") return reply(callers(*agent_.server(), user));
+  if (command == "processes") return reply(list_processes(*agent_.warden(), *agent_.spreader(), user));
+  if (command == "load") return reply(agent_.spreader()->load(question.at("asker")));
   if (command == "programs") return reply(program_search_.answer(question));
   const auto send = [reply](const profile::Window& window) { reply({{"processes", window}}); };
   if (!agent_.profiler()->record(user, question.at("window_ms").get<int>() * 1ms, send))

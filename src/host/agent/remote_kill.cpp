@@ -3,6 +3,7 @@
 #include "abi/entry_protocol.h"
 #include "abi/state_file.h"
 #include "agent/peer_messages.h"
+#include "agent/spread/spreader.h"
 #include "base/codec.h"
 
 namespace keyspan::agent {
@@ -91,10 +92,10 @@ bool RemoteKill::serves(Incarnation incarnation) const { return server_ && own_i
 void RemoteKill::deliver(const Origin& sender, Incarnation receiver, const programs::Signal& signal,
                          const std::function<void(int)>& done) {
   if (sender.incarnation == kNoIncarnation) return done(ESRCH);
-  if (node_.map().standing(sender) == Standing::Trusted) return server_->deliver(signal, done);
+  if (node_.map().standing(sender) == Standing::Trusted) return spreader_->deliver(signal, done);
   node_.council().when_map_is_current([=, this] {
     if (!serves(receiver) || node_.map().standing(sender) == Standing::Expelled) return done(ESRCH);
-    server_->deliver(signal, done);
+    spreader_->deliver(signal, done);
   });
 }
 

@@ -9,16 +9,18 @@
 
 namespace keyspan::agent {
 
+class Spreader;
+
 // Carries kill, sigqueue and looks at /proc/PID to the node whose pid range holds the target, and brings back
 // the answer.
 class RemoteKill {
  public:
   static constexpr size_t kMaxUnanswered = 32768;
 
-  // `server` and `warden` are null between incarnations.
+  // The last three are null between incarnations.
   RemoteKill(node::Node& node, ProcMirror& mirror, const std::unique_ptr<programs::Server>& server,
-             const std::unique_ptr<warden::Warden>& warden)
-      : node_(node), mirror_(mirror), server_(server), warden_(warden) {}
+             const std::unique_ptr<warden::Warden>& warden, const std::unique_ptr<Spreader>& spreader)
+      : node_(node), mirror_(mirror), server_(server), warden_(warden), spreader_(spreader) {}
 
   // A programs::SignalRouter.
   void send(const programs::Signal& signal, std::function<void(int error)> done);
@@ -47,6 +49,7 @@ class RemoteKill {
   ProcMirror& mirror_;
   const std::unique_ptr<programs::Server>& server_;
   const std::unique_ptr<warden::Warden>& warden_;
+  const std::unique_ptr<Spreader>& spreader_;
   absl::btree_map<uint64_t, Unanswered> unanswered_;
   uint64_t last_number_ = 0;
 };

@@ -1,6 +1,6 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(keyspan ${sources})
-target_link_libraries(keyspan PRIVATE ks_admin ks_sysv ks_warden)
+target_link_libraries(keyspan PRIVATE ks_admin ks_spread ks_sysv ks_warden)
 target_compile_definitions(keyspan PRIVATE KEYSPAN_VERSION="${PROJECT_VERSION}")
 
 file(GLOB sources CONFIGURE_DEPENDS enter/*.cpp)
@@ -8,6 +8,10 @@ add_executable(keyspan-enter ${sources})
 target_link_libraries(keyspan-enter PRIVATE ks_tracer ks_warden)
 target_compile_options(keyspan-enter PRIVATE -fstack-protector-strong)
 target_link_options(keyspan-enter PRIVATE LINKER:-z,relro,-z,now)
+
+file(GLOB sources CONFIGURE_DEPENDS spread/*.cpp)
+add_executable(keyspan-spread ${sources} enter/admission.cpp enter/filter.cpp enter/helper.cpp enter/mounts.cpp)
+target_link_libraries(keyspan-spread PRIVATE ks_tracer ks_warden)
 
 # Apart from `keyspan`, so that starting a program does not load TLS and TOML libraries.
 file(GLOB sources CONFIGURE_DEPENDS doctor/*.cpp)
@@ -31,4 +35,4 @@ foreach(name login sshd)
   set_target_properties(keyspan_${name} PROPERTIES OUTPUT_NAME keyspan-${name})
 endforeach()
 
-add_dependencies(keyspan keyspan-enter keyspan-doctor keyspan-profile keyspan_login keyspan_sshd)
+add_dependencies(keyspan keyspan-enter keyspan-spread keyspan-doctor keyspan-profile keyspan_login keyspan_sshd)

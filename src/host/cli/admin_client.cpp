@@ -1,7 +1,10 @@
 #include "cli/admin_client.h"
 
 #include <fmt/format.h>
+#include <pwd.h>
 #include <unistd.h>
+
+#include <map>
 
 #include "sysv/listing/listing.h"
 
@@ -43,6 +46,15 @@ std::string printable(const Json& value) {
   if (!value.is_string()) return value.dump(-1, ' ', true);
   const std::string quoted = value.dump(-1, ' ', true);
   return quoted.substr(1, quoted.size() - 2);
+}
+
+const std::string& user_name(uid_t uid) {
+  static std::map<uid_t, std::string> names;
+  if (!names.contains(uid)) {
+    const passwd* entry = getpwuid(uid);
+    names[uid] = entry != nullptr ? entry->pw_name : std::to_string(uid);
+  }
+  return names[uid];
 }
 
 std::string key_text(const Json& object) {

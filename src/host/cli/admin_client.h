@@ -23,6 +23,9 @@ Json ask_objects(const std::filesystem::path& run_dir, const char* view);
 // Text from an agent, made safe to print on a terminal.
 std::string printable(const Json& value);
 
+// The number, if the user has no name.
+const std::string& user_name(uid_t uid);
+
 // An object's key as ipcs shows it, and its space if that is not the default.
 std::string key_text(const Json& object);
 

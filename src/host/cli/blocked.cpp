@@ -1,7 +1,5 @@
 // keyspan blocked: who waits for what, and who holds it.
 
-#include <pwd.h>
-
 #include <ctime>
 #include <map>
 
@@ -51,7 +49,6 @@ Json list_sleepers(const Json& objects) {
 
 // Null for a process that has gone, that is on a silent node, or that is another user's.
 void name_processes(Json& sleepers, const nlohmann::json& nodes) {
-  std::map<uid_t, std::string> users;
   for (Json& sleeper : sleepers) {
     sleeper.update({{"uid", nullptr}, {"user", nullptr}, {"command", nullptr}});
     const auto node =
@@ -60,12 +57,8 @@ void name_processes(Json& sleepers, const nlohmann::json& nodes) {
     const auto process = node->find(sleeper.at("pid").dump());
     if (process == node->end()) continue;
     const uid_t uid = process->at("uid");
-    if (!users.contains(uid)) {
-      const passwd* entry = getpwuid(uid);
-      users[uid] = entry != nullptr ? entry->pw_name : std::to_string(uid);
-    }
     sleeper.update(
-        {{"uid", uid}, {"user", users[uid]}, {"command", process->at("command").get<std::string>()}});
+        {{"uid", uid}, {"user", user_name(uid)}, {"command", process->at("command").get<std::string>()}});
   }
 }
 

@@ -24,6 +24,7 @@ void add_space(CLI::App& keyspan);
 void add_doctor(CLI::App& keyspan);
 void add_status(CLI::App& keyspan);
 void add_top(CLI::App& keyspan);
+void add_ps(CLI::App& keyspan);
 void add_blocked(CLI::App& keyspan);
 void add_profile(CLI::App& keyspan);
 void add_init(CLI::App& keyspan);

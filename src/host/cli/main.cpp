@@ -19,7 +19,7 @@ int main(int argc, char** argv) {
   add_run(app, program);
   add_login(app, program);
   for (const auto add :
-       {add_space, add_status, add_top, add_blocked, add_profile, add_doctor, add_init, add_drain,
+       {add_space, add_status, add_top, add_ps, add_blocked, add_profile, add_doctor, add_init, add_drain,
         add_shutdown, add_recover, add_dump, add_keygen, add_up, add_grow, add_down, add_drill})
     add(app);
   try {

@@ -15,6 +15,7 @@
 #include "cli/commands.h"
 #include "cli/enter/enter.h"
 #include "cli/files.h"
+#include "cli/spread_options.h"
 #include "cli/target.h"
 #include "model/lazy_segments.h"
 #include "sysv/keyspaces/space.h"
@@ -164,7 +165,12 @@ void add_run(CLI::App& keyspan, const Words& after_dashes) {
   target->add_options(*command);
   add_space_option(*command);
   add_saves_option(*command);
-  set_action(*command, [target, after_dashes] { run_on_node(*target, after_dashes); });
+  auto spread = std::make_shared<SpreadOptions>();
+  spread->add_to(*command);
+  set_action(*command, [target, spread, after_dashes] {
+    spread->export_plan(*target);
+    run_on_node(*target, after_dashes);
+  });
 }
 
 void add_login(CLI::App& keyspan, const Words& after_dashes) {

@@ -29,7 +29,7 @@ Lives::Lives(os::EventLoop& loop, sysv::Caller& caller, PidRange pids, const Nam
 absl::StatusOr<Process*> Lives::follow(pid_t host_tid, const proc::Status& status, os::Fd pidfd) {
   if (const ino_t own = proc::namespace_of(host_tid, "pid"); own != pid_namespace_)
     return own == 0 ? ended() : absl::FailedPreconditionError(kOutsideNamespace);
-  if (!pids_.contains(status.pid)) {
+  if (!may_have_pid(status.pid)) {
     return absl::FailedPreconditionError(
         fmt::format("pid {} is outside this node's range of {} from {}, so it may not be unique in the "
                     "cluster; run fewer processes and threads here, or raise pids_per_node",
@@ -77,6 +77,10 @@ Process& Lives::add(pid_t host_tid, const proc::Status& status, sysv::KeySpaceId
   ++undo_users_[process.undo];
   by_pid_[process.pid] = id;
   return process;
+}
+
+std::shared_ptr<void> Lives::allow_pid(int32_t pid) {
+  return {this, [this, entry = guests_.insert(pid)](void*) { guests_.erase(entry); }};
 }
 
 Process* Lives::find(ProcessId id) {

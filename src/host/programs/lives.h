@@ -4,6 +4,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
+#include <set>
+
 #include "os/descriptors.h"
 #include "programs/proc.h"
 #include "programs/server.h"
@@ -46,6 +48,9 @@ class Lives {
   // Starts to follow the thread's process if it is new, and notices an exec. With a `pidfd`, makes sure that
   // it is still that process.
   absl::StatusOr<Process*> follow(pid_t host_tid, const proc::Status& status, os::Fd pidfd = {});
+
+  bool may_have_pid(int32_t pid) const { return pids_.contains(pid) || guests_.contains(pid); }
+  std::shared_ptr<void> allow_pid(int32_t pid);
 
   Process* find(ProcessId id);
   Process* find_by_pid(int32_t pid);
@@ -105,6 +110,7 @@ class Lives {
   os::EventLoop& loop_;
   sysv::Caller& caller_;
   const PidRange pids_;
+  std::multiset<int32_t> guests_;
   const ino_t pid_namespace_;
   const SpaceFinder space_of_;
   ExitHolds holds_;

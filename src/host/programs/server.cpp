@@ -247,17 +247,20 @@ void Server::set_signal_router(SignalRouter router) {
 }
 
 void Server::deliver(const Signal& signal, std::function<void(int error)> done) {
-  if (!parts_->pids.contains(signal.leader())) return done(ESRCH);
-  parts_->signal_relay.deliver(signal, [parts = parts_.get(), signal, done = std::move(done)](int error) {
-    const auto answer = [=] {
-      // The answer may be news of a death, so its undo goes first.
-      parts->lives.notice_deaths();
-      parts->caller.when_settled([done, error] { done(error); });
-    };
-    if (error != 0 || !usually_halts(signal.number)) return answer();
-    parts->dispatcher.settle_signalled(signal.target, nullptr, answer);
+  if (!parts_->lives.may_have_pid(signal.leader())) return done(ESRCH);
+  parts_->signal_relay.deliver(signal, [this, signal, done = std::move(done)](int error) {
+    settle_signal(signal.target, error == 0 ? signal.number : 0, [done, error] { done(error); });
   });
 }
+
+void Server::settle_signal(int32_t target, int32_t number, std::function<void()> done) {
+  // The answer may be news of a death, so its undo goes first.
+  const auto answer = [this, done = std::move(done)] { when_settled(done); };
+  if (!usually_halts(number)) return answer();
+  parts_->dispatcher.settle_signalled(target, nullptr, answer);
+}
+
+std::shared_ptr<void> Server::allow_pid(int32_t pid) { return parts_->lives.allow_pid(pid); }
 
 void Server::observe_waits(WaitObserver* observer) { parts_->dispatcher.observe_waits(observer); }
 void Server::visit_threads(WaitVisitor visit) const { parts_->dispatcher.visit_threads(visit); }

@@ -185,6 +185,12 @@ class Server {
   // server is destroyed first.
   void deliver(const Signal& signal, std::function<void(int error)> done);
 
+  // For a signal that someone else has sent. Calls `done` when deliver() would.
+  void settle_signal(int32_t target, int32_t number, std::function<void()> done);
+
+  // While the result lasts, a process may have this pid of another node's.
+  std::shared_ptr<void> allow_pid(int32_t pid);
+
   // Null for none, as there must be when the server is destroyed.
   void observe_waits(WaitObserver* observer);
 

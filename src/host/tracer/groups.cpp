@@ -8,6 +8,7 @@
 
 #include "os/proc.h"
 #include "os/thread_ids.h"
+#include "tracer/guest.h"
 
 namespace keyspan::tracer {
 namespace {
@@ -39,11 +40,16 @@ uint32_t offset_of_machine() {
 long outside_id(pid_t thread, shim::Circle circle, pid_t pid) {
   const pid_t subject = pid == 0 ? thread : os::ThreadIds(os::open_proc(thread, "ns/pid")).find(pid);
   if (subject <= 0) return -ESRCH;
+  const Guest* guest = own_guest();
+  if (circle == shim::Circle::StandIn)
+    return guest != nullptr && getpgid(subject) == guest->group.here ? guest->pid : -ESRCH;
   const pid_t id = circle == shim::Circle::Group      ? getpgid(subject)
                    : circle == shim::Circle::Session  ? getsid(subject)
                    : circle == shim::Circle::LedGroup ? group_led_by_parent(subject)
                                                       : foreground_group(subject);
   if (id < 0) return -ESRCH;
+  if (guest != nullptr && id == guest->group.here) return guest->group.at_origin;
+  if (guest != nullptr && id == guest->session.here) return guest->session.at_origin;
   static const uint32_t offset = offset_of_machine();
   return shim::kFirstOutsideId + (offset + id) % shim::kOutsideIds;
 }

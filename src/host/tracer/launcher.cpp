@@ -4,6 +4,7 @@
 
 #include "os/pidfd.h"
 #include "shim/process/process.h"
+#include "tracer/guest.h"
 
 namespace keyspan::tracer {
 namespace {
@@ -21,6 +22,7 @@ void watch_launcher(pid_t launcher, pid_t id) {
 }
 
 pid_t outside_parent() {
+  if (const Guest* guest = own_guest()) return guest->parent;
   return ended_earlier || os::has_ended(launcher_pidfd) ? shim::kAdopter : launchers_id;
 }
 

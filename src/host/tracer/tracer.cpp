@@ -27,6 +27,7 @@
 #include "shim/process/process.h"
 #include "tracer/concerns.h"
 #include "tracer/direct_io.h"
+#include "tracer/diversions.h"
 #include "tracer/executable.h"
 #include "tracer/groups.h"
 #include "tracer/inspector.h"
@@ -92,6 +93,7 @@ class Tracer {
   void on_end(pid_t thread);
 
   const int listener_;
+  Diversions diversions_{listener_};
   os::Fd inspector_;
   std::map<pid_t, Tracee> tracees_;
   std::map<pid_t, int> unclaimed_;    // children that stopped before their parent reported them
@@ -129,7 +131,7 @@ void Tracer::on_notification() {
   if (data.arch != AUDIT_ARCH_X86_64 || (data.nr & __X32_SYSCALL_BIT) != 0) {
     on_32_bit_call(notice);
   } else if (data.nr == SYS_arch_prctl) {
-    if (!tracees_.contains(thread)) on_start(thread, data.instruction_pointer);
+    if (!tracees_.contains(thread) && !diversions_.begin(notice)) on_start(thread, data.instruction_pointer);
     answer(notice, std::nullopt);
   } else if (data.nr == shim::kInspectCall) {
     inspect(notice);
@@ -279,6 +281,7 @@ void Tracer::adopt(pid_t child, const Tracee::Legacy& parent, bool shares_memory
 }
 
 void Tracer::on_status(pid_t thread, int status) {
+  if (diversions_.on_status(thread, status)) return;
   const auto found = tracees_.find(thread);
   if (found == tracees_.end() && WIFSTOPPED(status) && status >> 16 == PTRACE_EVENT_EXEC) {
     tracees_.erase(event_thread(thread));  // it has taken the id of a first thread that had exited

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
+#include <sys/wait.h>
 
 #include <algorithm>
 
@@ -84,6 +85,9 @@ Cgroups::~Cgroups() {
 Cgroups::Hold Cgroups::hold_for(pid_t runner, std::shared_ptr<const SpaceTags::Tag> tag) {
   fs::path path = root_ / cgroup_of(runner) / control_.group_name.data();
   if (tag) path += fmt::format("-{}", tag->space.id);
+  // The agent's own children run other nodes' workers, each of which must be able to end by itself.
+  if (siginfo_t end{}; waitid(P_PID, runner, &end, WEXITED | WNOHANG | WNOWAIT) == 0)
+    path += fmt::format("-guest{}", runner);
   auto found = groups_.find(path);
   if (found == groups_.end()) found = groups_.emplace(path, make(path)).first;
   Group& group = *found->second;

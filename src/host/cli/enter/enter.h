@@ -90,6 +90,9 @@ Helper start_child_helper(const char* name, const Work& work);
 // lives. Its socket is for install_filter.
 Helper start_tracer(Admission& admission);
 
+// The same, always as a copy of the caller.
+Helper fork_tracer(Admission& admission);
+
 // For the process that the agent starts on start_tracer's behalf. All signals must be blocked.
 [[noreturn]] void become_tracer();
 

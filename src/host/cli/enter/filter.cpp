@@ -78,15 +78,19 @@ bool has_cpu_limit() {
 
 }  // namespace
 
+Helper fork_tracer(Admission& admission) {
+  const os::Fd lifeline = std::move(admission.lifeline);
+  const os::Fd events = open_in(admission.cgroup, "cgroup.events", O_RDONLY);
+  return start_helper(warden::kTracerName, {events.get(), lifeline.get()},
+                      [&](int socket) { trace(socket, events, lifeline); });
+}
+
 // A limit on CPU time is meant for each process, and the tracer works for all of a job's. So it must not
 // inherit one.
 Helper start_tracer(Admission& admission) {
+  if (!has_cpu_limit()) return fork_tracer(admission);
   const os::Fd lifeline = std::move(admission.lifeline);
   const os::Fd events = open_in(admission.cgroup, "cgroup.events", O_RDONLY);
-  if (!has_cpu_limit()) {
-    return start_helper(warden::kTracerName, {events.get(), lifeline.get()},
-                        [&](int socket) { trace(socket, events, lifeline); });
-  }
   return meet_helper([&](const os::Fd& ours, const os::Fd& theirs) {
     const bool asked =
         os::send_packet(ours.get(), "", 1,

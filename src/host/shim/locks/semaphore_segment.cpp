@@ -18,6 +18,7 @@
 #include "shim/memory/segment.h"
 #include "shim/process/process.h"
 #include "shim/runtime/agent.h"
+#include "shim/runtime/kernel.h"
 #include "shim/runtime/own_memory.h"
 #include "sysv/named_semaphore.h"
 
@@ -86,6 +87,13 @@ long refuse_split() {
       "refused: this named semaphore is in use on another node, and a program without the preloaded library, "
       "such as a set-user-ID or musl one, can share it only within a machine. Use a System V semaphore, or "
       "sem_unlink it where it was made. For one on each machine, set KEYSPAN_LOCKS=local.");
+  return -ELOOP;
+}
+
+long refuse_guest() {
+  warn(
+      "refused: a program without the preloaded library, such as a musl one, can share a named semaphore "
+      "only within a machine. Leave it out of --spread, or use a System V semaphore.");
   return -ELOOP;
 }
 
@@ -178,6 +186,9 @@ long SemaphoreSegment::remove() const {
 }
 
 long SemaphoreSegment::claim(File file) const {
+  // A claim names its node by its maker's pid, which for a spread worker is another node's.
+  if (is_guest(raw(SYS_getpid)))
+    return holder_of(find(claim_size())) == Holder::ThisNode ? 0 : refuse_guest();
   for (;;) {
     const long made = get(claim_size(), IPC_CREAT | IPC_EXCL | kOwnerAccess | S_IRGRP | S_IROTH);
     if (made != -EEXIST) return std::min(made, 0L);

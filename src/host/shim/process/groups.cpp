@@ -27,7 +27,8 @@ long id_of(Circle circle, pid_t pid) {
 
 // The kernel cannot be told of an outside group, so a process can only stay in one.
 long join_group(pid_t pid, pid_t group) {
-  return is_outside_id(group) && marked(SYS_getpgid, pid) == 0 && outside_id(Circle::Group, pid) == group
+  return (is_outside_id(group) || may_have_spread()) && marked(SYS_getpgid, pid) == 0 &&
+                 outside_id(Circle::Group, pid) == group
              ? 0
              : marked(SYS_setpgid, pid, group);
 }
@@ -80,6 +81,11 @@ bool is_own_outside(Circle circle, pid_t id) { return is_outside_id(id) && id_of
 std::optional<pid_t> outside_group_led_by(pid_t pid) {
   const long id = marked(SYS_getpgid, pid) == 0 ? outside_id(Circle::LedGroup, pid) : -ESRCH;
   return failed(id) ? std::nullopt : std::optional<pid_t>(id);
+}
+
+std::optional<pid_t> own_stand_in() {
+  const long pid = outside_id(Circle::StandIn, 0);
+  return failed(pid) ? std::nullopt : std::optional<pid_t>(pid);
 }
 
 programs::SystemCall wait_for_kernel(const programs::SystemCall& call) {

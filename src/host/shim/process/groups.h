@@ -16,7 +16,8 @@ namespace keyspan::shim {
 // Asks the tracer for such an id. Its arguments are a Circle, and a pid or 0 for the caller.
 inline constexpr int kOutsideIdCall = SYS_getpmsg;
 // LedGroup is the group that a job's first program would lead, had `keyspan run` not taken its place.
-enum class Circle : uint8_t { Group, Session, Foreground, LedGroup };
+// StandIn gives a spread worker's pid, to the processes that are in the group with which it came.
+enum class Circle : uint8_t { Group, Session, Foreground, LedGroup, StandIn };
 
 inline constexpr pid_t kFirstOutsideId = 1 << 30;
 inline constexpr pid_t kOutsideIds = 1 << 29;
@@ -44,6 +45,9 @@ bool is_own_outside(Circle circle, pid_t id);
 
 // The id of the process's LedGroup, if it has one.
 std::optional<pid_t> outside_group_led_by(pid_t pid);
+
+// If the caller's process group is really on another node: the pid of its member there.
+std::optional<pid_t> own_stand_in();
 
 // A wait, as the kernel must be given it.
 programs::SystemCall wait_for_kernel(const programs::SystemCall& call);

@@ -11,6 +11,7 @@
 #include <cstring>
 
 #include "abi/relay_mark.h"
+#include "abi/spread_marks.h"
 #include "shim/ipc/exchange.h"
 #include "shim/loader/loaded_object.h"
 #include "shim/process/groups.h"
@@ -28,10 +29,11 @@ namespace {
 using programs::Op;
 
 // EAGAIN from a kill means that an agent has too many under way.
-long ask_to_kill(pid_t pid, int signal) {
+long ask_to_kill(pid_t pid, int signal, int64_t mark = 0) {
   constexpr timespec kPause{.tv_nsec = 1'000'000};
   for (;; raw(SYS_nanosleep, &kPause, nullptr)) {
-    if (const long result = tell_agent({.op = Op::Kill, .id = pid, .number = signal}); result != -EAGAIN)
+    if (const long result = tell_agent({.op = Op::Kill, .id = pid, .number = signal, .value = mark});
+        result != -EAGAIN)
       return result;
   }
 }
@@ -45,6 +47,7 @@ Route route_of(pid_t pid, int signal) {
   const bool is_here_too = pid < 0 ? marked(SYS_kill, pid, 0) != -ESRCH
                                    : marked(SYS_tgkill, pid, pid, 0) != -ESRCH && has_own_task(pid);
   if (!is_here_too) return Route::Elsewhere;
+  if (is_guest(pid < 0 ? -pid : pid)) return Route::Here;
   if (signal == 0 || ask_to_kill(pid, 0) == -ESRCH) return Route::Here;
   warn(
       "a signal is refused: this node has run out of pids, and shares the target's with another. Run fewer "
@@ -69,6 +72,8 @@ long doubt_absence(long result) {
 // On Linux a thread that has been sent a signal that ends or stops it is no waiter.
 long kill_here(pid_t pid, int signal) {
   const long result = marked(SYS_kill, pid, signal);
+  if (result == 0 && signal != 0 && pid != raw(SYS_getpid) && may_have_spread())
+    ask_to_kill(pid, signal, spread::kFlushStandIns);
   if (result == 0 && programs::usually_halts(signal)) tell_agent({.op = Op::Signalled, .id = pid});
   return result;
 }
@@ -97,6 +102,12 @@ bool may_have_threads() { return single_threaded == nullptr || *single_threaded 
 
 // unshare(CLONE_THREAD) would tell sooner, but a program's own seccomp filter may kill it for that call.
 bool is_single_threaded() { return !may_have_threads() || count_threads() == 1; }
+
+bool may_have_spread() { return marked(SYS_access, spread::kGuestMarksPath, F_OK) == 0; }
+
+bool is_guest(pid_t pid) {
+  return marked(SYS_access, NumberedPath(spread::kGuestMarksPath, pid).text, F_OK) == 0;
+}
 
 bool is_elsewhere(pid_t pid) { return pid > 1 && pid != raw(SYS_getpid) && !is_of_this_node(pid); }
 
@@ -132,6 +143,12 @@ long send_signal(pid_t pid, int signal) {
   if (pid == -1 && signal != 0) {
     warn("kill(-1) is refused: it would reach only this node's processes");
     return -EPERM;
+  }
+  if (pid <= 0 && (pid == 0 || pid == -marked(SYS_getpgid, 0)) && may_have_spread()) {
+    const std::optional<pid_t> stand_in = own_stand_in();
+    if (const long result = stand_in ? ask_to_kill(*stand_in, signal, spread::kStandInsGroup) : -ESRCH;
+        result != -ESRCH)
+      return result;
   }
   // A process group is on the node whose range has its id.
   if (const Route route = route_of(pid, signal); route != Route::Here)

@@ -31,6 +31,12 @@ long send_signal(pid_t pid, int signal);
 long queue_signal(pid_t pid, int signal, const siginfo_t* info);
 long unshare_from_others(int flags);
 
+// False on a node that has neither started nor taken a spread worker.
+bool may_have_spread();
+
+// Whether a worker of another node's runs here with this pid.
+bool is_guest(pid_t pid);
+
 // Whether the pid is outside this node's range.
 bool is_elsewhere(pid_t pid);
 

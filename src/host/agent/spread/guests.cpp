@@ -1,0 +1,174 @@
+#include "agent/spread/guests.h"
+
+#include <spawn.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include <thread>
+
+#include "os/descriptors.h"
+#include "os/pidfd.h"
+
+namespace keyspan::agent {
+namespace {
+
+constexpr uint64_t kTakenAtATime = 256 << 10;
+constexpr Duration kLookInterval = 10ms;
+
+}  // namespace
+
+// Each runner ends once it finds its channel closed.
+Guests::~Guests() {
+  std::vector<pid_t> pids;
+  pids.reserve(runners_.size());
+  for (const auto& [pid, runner] : runners_) pids.push_back(pid);
+  if (pids.empty()) return;
+  try {
+    std::thread([pids] {
+      for (const pid_t pid : pids) waitpid(pid, nullptr, 0);
+    }).detach();
+  } catch (const std::system_error& error) {
+    os::warn_sparingly(std::string("runners are left unreaped: ") + error.what());
+  }
+}
+
+void Guests::on_message(const Origin& origin, const WorkerMessage& whole, const spread::Message& message) {
+  const Key key(origin, whole.worker);
+  if (const auto* launch = std::get_if<spread::Launch>(&message)) start(key, *launch);
+  const auto found = guests_.find(key);
+  if (found == guests_.end() || !found->second.channel) return;
+  Guest& guest = found->second;
+  guest.taken += whole.cost();
+  if (guest.taken >= kTakenAtATime) report(key, spread::Taken{std::exchange(guest.taken, 0)});
+  if (const auto* signal = std::get_if<spread::Signal>(&message)) return deliver(key, *signal);
+  if (std::holds_alternative<spread::Abandoned>(message))
+    return void(shutdown(guest.channel->socket(), SHUT_WR));
+  if (const auto* adopted = std::get_if<spread::Adopted>(&message)) guest.parent = adopted->parent;
+  guest.channel->send(message);
+}
+
+void Guests::start(const Key& key, const spread::Launch& launch) {
+  const Member* self = context_.node.map().find(context_.self.node);
+  Placer::Place place =
+      placer_.take_here(spread::Plan::parse(launch.plan).value_or(spread::Plan{}), key.first.node);
+  if (context_.setting == Spreading::Off || is_silent_ || self == nullptr || self->draining || !place ||
+      !os::has_descriptors_for(os::DescriptorUse::Program, launch.rights.uid)) {
+    context_.post(key.first, false, key.second, spread::Refused{.try_another = true});
+    return;
+  }
+  try {
+    context_.show_to_shims();
+    Guest& guest = guests_[key];
+    guest.pid = launch.rights.pid;
+    guest.parent = launch.parent;
+    guest.uid = launch.rights.uid;
+    guest.place = std::move(place);
+    guest.permit = context_.server.allow_pid(guest.pid);
+    guest.channel.emplace(context_.loop, start_runner(), [this, key] { on_readable(key); });
+  } catch (const std::exception& error) {
+    guests_.erase(key);
+    report(key, spread::Refused{error.what()});
+  }
+}
+
+os::Fd Guests::start_runner() {
+  std::array<int, 2> ends{};
+  os::must(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "cannot make a socket");
+  os::Fd ours(ends[0]);
+  const os::Fd theirs(ends[1]);
+  std::string program = warden::shim_path().parent_path().parent_path() / "bin" / spread::kSpreadProgram;
+  std::string run_dir = context_.run_dir;
+  std::string bounds = context_.setting == Spreading::On ? "anyone" : "slurm";
+  const std::array<char*, 4> words{program.data(), run_dir.data(), bounds.data()};
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, theirs.get(), STDIN_FILENO);
+  pid_t pid = 0;
+  const int error = posix_spawn(&pid, words[0], &actions, nullptr, words.data(), &words.back());
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) throw std::system_error(error, std::generic_category(), "cannot start " + program);
+  Runner runner{os::Fd(os::must(os::open_pidfd(pid), "cannot open a pidfd"))};
+  runner.watch = context_.loop.watch(runner.pidfd.get(), EPOLLIN, [this, pid](uint32_t) {
+    waitpid(pid, nullptr, WNOHANG);
+    runners_.erase(pid_t{pid});
+  });
+  runners_[pid] = std::move(runner);
+  return ours;
+}
+
+void Guests::on_readable(Key key) {
+  Guest& guest = guests_.at(key);
+  for (int left = WatchedChannel::kMessagesPerTurn; left > 0; --left) {
+    const std::optional<spread::Message> message = guest.channel->receive();
+    if (guest.channel->is_broken()) {
+      guest.channel.reset();
+      lost_.insert(key);
+    }
+    if (!message) return;
+    if (std::holds_alternative<spread::Done>(*message)) {
+      context_.server.settle_signal(guest.pid, guest.signal, [this, key] { report(key, spread::Done{}); });
+      continue;
+    }
+    report(key, *message);
+    const auto* end = std::get_if<spread::Ended>(&*message);
+    if (end != nullptr) guest.place = guest.permit = nullptr;
+    if (end != nullptr ? end->is_last : std::holds_alternative<spread::Refused>(*message))
+      return void(guests_.erase(key));
+  }
+  guest.channel->come_back();
+}
+
+// A relay gives a signal its sender's pid. The runner sends the others: those for the group, those whose
+// sender's pid is in use here, and those that must stay in order with its reports of stops.
+void Guests::deliver(const Key& key, const spread::Signal& signal) {
+  const auto by_runner = [this, key, signal] {
+    const auto found = guests_.find(key);
+    if (found == guests_.end() || !found->second.channel) return;
+    found->second.signal = signal.number;
+    found->second.channel->send(signal);
+  };
+  const Guest& guest = guests_.at(key);
+  if (!guest.permit || signal.for_group || signal.sender <= 0 || signal.number == SIGCONT) return by_runner();
+  const programs::Signal relayed{
+      guest.pid,     signal.number, signal.queued, signal.queued ? signal.value : 0,
+      signal.sender, guest.uid,     guest.uid};
+  const auto sent = [this, key, by_runner](int error) {
+    error == 0 ? report(key, spread::Done{}) : by_runner();
+  };
+  if (stand_ins_.user_of(signal.sender) != guest.uid) return context_.server.deliver(relayed, sent);
+  stand_ins_.send_for_worker(relayed, [sent](int error, int32_t, int32_t) { sent(error); });
+}
+
+void Guests::on_map_changed() {
+  const ClusterMap& map = context_.node.map();
+  for (const auto& [key, guest] : guests_) {
+    if (guest.channel && map.knows(key.first) && map.standing(key.first) == Standing::Expelled)
+      shutdown(guest.channel->socket(), SHUT_WR);
+  }
+}
+
+std::map<int32_t, int32_t> Guests::parents() const {
+  std::map<int32_t, int32_t> found;
+  for (const auto& [key, guest] : guests_) {
+    if (guest.permit) found[guest.pid] = guest.parent;
+  }
+  return found;
+}
+
+// A worker dies with its runner, and is gone once its undo is committed.
+void Guests::poll(Time now) {
+  if (now < next_look()) return;
+  next_look_ = now + kLookInterval;
+  std::erase_if(lost_, [&](const Key& key) {
+    if (guests_.at(key).permit && context_.server.has_thread(guests_.at(key).pid)) return false;
+    report(key, spread::Ended{SIGKILL});
+    guests_.erase(key);
+    return true;
+  });
+}
+
+void Guests::report(const Key& key, const spread::Message& message) const {
+  if (!is_silent_) context_.post(key.first, false, key.second, message);
+}
+
+}  // namespace keyspan::agent

@@ -1,0 +1,67 @@
+#pragma once
+
+#include "agent/spread/context.h"
+#include "agent/spread/placer.h"
+#include "agent/spread/stand_ins.h"
+
+namespace keyspan::agent {
+
+// The host's side of spreading. It starts a runner for each worker that another node sends, and passes
+// messages between the two.
+class Guests {
+ public:
+  Guests(SpreadContext& context, Placer& placer, StandIns& stand_ins)
+      : context_(context), placer_(placer), stand_ins_(stand_ins) {}
+  ~Guests();
+
+  void on_message(const Origin& origin, const WorkerMessage& whole, const spread::Message& message);
+
+  // Kills the workers of nodes that have been expelled.
+  void on_map_changed();
+
+  // The node's programs are being killed, and may be let go before their undo. So their origins hear no more,
+  // and learn of their ends from the map.
+  void fall_silent() { is_silent_ = true; }
+
+  // Each guest's parent, by its pid.
+  std::map<int32_t, int32_t> parents() const;
+
+  void poll(Time now);
+  Time next_look() const { return lost_.empty() ? kNever : next_look_; }
+
+ private:
+  using Key = std::pair<Origin, uint64_t>;
+
+  struct Guest {
+    std::optional<WatchedChannel> channel;
+    int32_t pid = 0;
+    int32_t parent = 0;
+    uint32_t uid = 0;
+    Placer::Place place;
+    std::shared_ptr<void> permit;  // for its pid
+    uint64_t taken = 0;
+    int32_t signal = 0;  // that the runner is sending
+  };
+
+  struct Runner {
+    os::Fd pidfd;
+    os::EventLoop::Watch watch;
+  };
+
+  void start(const Key& key, const spread::Launch& launch);
+  os::Fd start_runner();
+  void on_readable(Key key);
+  void deliver(const Key& key, const spread::Signal& signal);
+  void report(const Key& key, const spread::Message& message) const;
+
+  SpreadContext& context_;
+  Placer& placer_;
+  StandIns& stand_ins_;
+  std::map<Key, Guest> guests_;
+  std::set<Key> lost_;  // whose runners have gone without a last word
+  std::map<pid_t, Runner> runners_;
+  Time next_look_;
+  bool is_silent_ = false;
+};
+
+}  // namespace keyspan::agent

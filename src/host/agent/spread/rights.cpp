@@ -1,0 +1,127 @@
+#include "agent/spread/rights.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+#include <sched.h>
+#include <sys/stat.h>
+
+#include "abi/entry_protocol.h"
+#include "os/pidfd.h"
+#include "os/proc.h"
+
+namespace keyspan::agent {
+namespace {
+
+void require(bool holds, const char* otherwise) {
+  if (!holds) throw std::runtime_error(otherwise);
+}
+
+// Of a status file.
+std::string field_of(const std::string& status, std::string_view name) {
+  const std::string label = fmt::format("\n{}:\t", name);
+  const size_t at = status.find(label);
+  require(at != std::string::npos, "its status cannot be read");
+  return status.substr(at + label.size(), status.find('\n', at + 1) - at - label.size());
+}
+
+uint64_t number_of(const std::string& status, std::string_view name, int base) {
+  return std::stoull(field_of(status, name), nullptr, base);
+}
+
+std::array<uint64_t, 3> root_of(pid_t process) {
+  struct statx root{};
+  os::must(
+      statx(AT_FDCWD, fmt::format("/proc/{}/root", process).c_str(), AT_STATX_DONT_SYNC, STATX_INO, &root),
+      "cannot find its root folder");
+  return {root.stx_dev_major, root.stx_dev_minor, root.stx_ino};
+}
+
+bool shares_namespace(pid_t process, const char* kind) {
+  return programs::proc::namespace_of(process, kind) == programs::proc::namespace_of(getpid(), kind);
+}
+
+void check_confinement(const programs::Peer& peer, const std::string& status) {
+  const pid_t process = peer.ids.pid;
+  const std::string own = os::read_proc(getpid(), "status");
+  const auto is_all = [&](const char* name, uint32_t id) {
+    return field_of(status, name) == fmt::format("{0}\t{0}\t{0}\t{0}", id);
+  };
+  require(is_all("Uid", peer.ids.uid) && is_all("Gid", peer.ids.gid), "its real and effective ids differ");
+  const uint64_t after_exec = peer.ids.uid == 0 ? number_of(status, "CapBnd", 16) : 0;
+  require(number_of(status, "CapPrm", 16) == after_exec, "its capabilities are not its user's usual ones");
+  require(shares_namespace(process, "user") && root_of(process) == root_of(getpid()), "it is in a container");
+  require(field_of(status, "NoNewPrivs") == field_of(own, "NoNewPrivs"),
+          "it may gain no privileges, as in a sandbox");
+  require(number_of(status, "Seccomp_filters", 10) <= number_of(own, "Seccomp_filters", 10) + 1,
+          "it has a seccomp filter besides Keyspan's");
+  require(os::read_proc(process, "attr/current") == os::read_proc(getpid(), "attr/current"),
+          "its security label is not the agent's");
+}
+
+// The table has a line of headings, and columns of fixed width.
+decltype(spread::Rights::limits) limits_of(pid_t process) {
+  constexpr size_t kSoftColumn = 26;
+  constexpr size_t kHardColumn = 47;
+  const std::vector<std::string> lines = absl::StrSplit(os::read_proc(process, "limits"), '\n');
+  require(lines.size() > RLIM_NLIMITS, "its limits cannot be read");
+  const auto limit = [](const std::string& text) -> uint64_t {
+    return text.starts_with("unlimited") ? RLIM_INFINITY : std::stoull(text);
+  };
+  decltype(spread::Rights::limits) limits;
+  for (size_t i = 0; i < limits.size(); ++i)
+    limits[i] = {limit(lines[i + 1].substr(kSoftColumn)), limit(lines[i + 1].substr(kHardColumn))};
+  return limits;
+}
+
+// Each mount's device, root, place and options, but for those that `keyspan run` makes.
+absl::flat_hash_set<std::string> mounts_of(pid_t process) {
+  absl::flat_hash_set<std::string> mounts;
+  const std::string table = os::read_proc(process, "mountinfo");
+  require(!table.empty(), "its mounts cannot be read");
+  for (const absl::string_view line : absl::StrSplit(table, '\n', absl::SkipEmpty())) {
+    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
+    const std::string place = fields.at(4) + '/';
+    const bool is_own_shm = fields.at(fields.size() - 2) == warden::kOwnShm;
+    if (!is_own_shm && !place.starts_with("/proc/") &&
+        !place.starts_with(std::string(warden::kNodeDirectory) + '/'))
+      mounts.insert(fmt::format("{} {} {} {}", fields[4], fields[2], fields[3], fields.at(5)));
+  }
+  return mounts;
+}
+
+}  // namespace
+
+spread::Rights rights_to_carry(const programs::Peer& peer, bool is_local_cluster) {
+  const pid_t process = peer.ids.pid;
+  const std::string status = os::read_proc(process, "status");
+  check_confinement(peer, status);
+  // A local cluster's agents have a network of their own.
+  require(is_local_cluster || shares_namespace(process, "net"), "it has a network namespace of its own");
+  sched_param priority{};
+  os::must(sched_getparam(process, &priority), "cannot read its priority");
+  spread::Rights rights{.uid = peer.ids.uid,
+                        .gid = peer.ids.gid,
+                        .groups = peer.groups,
+                        .capability_bound = number_of(status, "CapBnd", 16),
+                        .nice = getpriority(PRIO_PROCESS, process),
+                        .policy = sched_getscheduler(process),
+                        .priority = priority.sched_priority,
+                        .oom_score = os::read_proc(process, "oom_score_adj"),
+                        .network_of = is_local_cluster ? process : 0};
+  require(!rights.oom_score.empty(), "its oom_score_adj cannot be read");
+  rights.limits = limits_of(process);
+  require(!os::has_ended(peer.pidfd.get()), "it has ended");  // or else that was about another process
+  return rights;
+}
+
+void check_mounts(pid_t process) {
+  const absl::flat_hash_set<std::string> machines = mounts_of(getpid());
+  for (const std::string& mount : mounts_of(process)) {
+    if (!machines.contains(mount) && !mounts_of(getpid()).contains(mount))  // it may be new
+      throw std::runtime_error(
+          fmt::format("it has a mount of its own at {:?}", mount.substr(0, mount.find(' '))));
+  }
+}
+
+}  // namespace keyspan::agent

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "agent/spread/guests.h"
+#include "agent/spread/stand_ins.h"
+
+namespace keyspan::agent {
+
+// One incarnation's part in `keyspan run --spread`; see spread/protocol.h. It must go before the server does,
+// and the loop must not turn in between.
+class Spreader final : os::Task {
+ public:
+  Spreader(SpreadContext context, Broadcast& broadcast);
+  ~Spreader() override;
+
+  void on_peer_message(NodeId from, const Bytes& peer_message);
+  void on_map_changed();
+  void on_programs_killed() { guests_.fall_silent(); }
+
+  // Takes the place of on_peer_message on a node that does not serve.
+  static void refuse(node::Node& node, NodeId from, const Bytes& peer_message);
+
+  // Whether a kill only asks for flush(); see spread::kFlushStandIns.
+  static bool is_flush(const programs::Signal& signal);
+
+  // Calls `done` once the workers have what the kernel has sent to their stand-ins.
+  void flush(int32_t target, int32_t sender, std::function<void()> done) {
+    stand_ins_.flush_signals(target, sender, std::move(done));
+  }
+
+  // As Server::deliver, for a signal that may be from a spread worker, or for one.
+  void deliver(const programs::Signal& signal, const std::function<void(int error)>& done);
+
+  // This node's answer to the question "load".
+  Broadcast::Json load(NodeId asker) const;
+
+  bool is_stand_in(int32_t pid) const { return stand_ins_.contains(pid); }
+  const Guests& guests() const { return guests_; }
+
+ private:
+  bool poll() override;
+  Time prepare_to_sleep() override;
+
+  SpreadContext context_;
+  Placer placer_;
+  StandIns stand_ins_{context_, placer_};
+  Guests guests_{context_, placer_, stand_ins_};
+};
+
+}  // namespace keyspan::agent

@@ -1,0 +1,229 @@
+#include "agent/spread/stand_ins.h"
+
+#include <fmt/format.h>
+#include <sys/socket.h>
+
+#include "agent/spread/rights.h"
+#include "os/unix_socket.h"
+
+namespace keyspan::agent {
+namespace {
+
+constexpr size_t kMostReasonsRemembered = 4096;
+constexpr size_t kLongestReason = 1024;
+constexpr Duration kMountCheckLasts = 100ms;
+
+}  // namespace
+
+StandIns::StandIns(SpreadContext& context, Placer& placer)
+    : context_(context),
+      placer_(placer),
+      listener_(os::listen_unix(context.run_dir / spread::kSpreadSocket, SOCK_STREAM, 0666)),
+      // Edge-triggered, so that running out of descriptors does not make the loop spin.
+      listener_watch_(
+          context.loop.watch(listener_.get(), EPOLLIN | EPOLLET, [this](uint32_t) { accept(); })) {
+  context_.server.add_observer(*this);
+}
+
+StandIns::~StandIns() { context_.server.remove_observer(*this); }
+
+std::optional<uid_t> StandIns::user_of(int32_t pid) const {
+  return contains(pid) ? std::optional(by_pid_.at(pid)->who.subject.credentials.uid) : std::nullopt;
+}
+
+int StandIns::unplaced() const {
+  return std::ranges::count_if(by_process_, [](const auto& entry) { return !entry.second->place; });
+}
+
+void StandIns::accept() {
+  os::ForeignFd socket(os::Fd(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)));
+  if (!socket) return;
+  listener_watch_.set_events(EPOLLIN | EPOLLET);  // comes back on the next turn if more are waiting
+  const auto refuse = [&](std::string why) {
+    spread::Channel(socket.get()).send(spread::Refused{std::move(why)});
+  };
+  const absl::StatusOr<programs::Identity> who = context_.server.identify_peer(socket.get());
+  if (!who.ok()) return refuse(std::string(who.status().message()));
+  if (by_process_.contains(who->process)) return refuse("it has been placed before");
+  const uid_t user = who->subject.credentials.uid;
+  if (!os::has_descriptors_for(os::DescriptorUse::Program, user))
+    return refuse("the agent is short of descriptors");
+  const uint64_t number = ++last_number_;
+  Worker& worker = workers_[number];
+  worker.number = number;
+  worker.charge = {user, 1};
+  worker.who = *who;
+  by_process_[who->process] = &worker;
+  try {
+    worker.channel.emplace(context_.loop, os::Fd(socket.release()), [this, number] { on_readable(number); });
+  } catch (const std::system_error&) {  // the kernel has no room for another watch
+    on_hang_up(worker);
+  }
+}
+
+void StandIns::on_readable(uint64_t number) {
+  Worker& worker = workers_.at(number);
+  for (int left = WatchedChannel::kMessagesPerTurn; left > 0; --left) {
+    std::optional<spread::Message> message = worker.channel->receive();
+    if (worker.channel->is_broken() || worker.untaken > spread::Channel::kLargestBacklog ||
+        worker.deliveries.size() > kMostQueued)
+      return on_hang_up(worker);
+    if (!message) return;
+    on_request(worker, *message);
+  }
+  worker.channel->come_back();
+}
+
+void StandIns::on_request(Worker& worker, spread::Message& message) {
+  if (auto* launch = std::get_if<spread::Launch>(&message)) {
+    if (!std::exchange(worker.has_asked, true)) on_launch(worker, std::move(*launch));
+  } else if (std::holds_alternative<spread::Data>(message) || std::holds_alternative<spread::Flow>(message) ||
+             std::holds_alternative<spread::Adopted>(message)) {
+    post(worker, message);
+  } else {
+    on_signal_request(worker, message);
+  }
+}
+
+void StandIns::on_hang_up(Worker& worker) {
+  worker.channel.reset();
+  worker.flushes.clear();
+  for (const auto& done : std::exchange(worker.kills, {})) done(ESRCH);
+  post(worker, spread::Abandoned{});
+  forget_if_over(worker);
+}
+
+void StandIns::on_launch(Worker& worker, spread::Launch launch) {
+  worker.plan = spread::Plan::parse(launch.plan).value_or(spread::Plan{});
+  worker.launch = std::move(launch);
+  try {
+    vet(worker);
+  } catch (const std::exception& error) {
+    return keep_here(worker, error.what());
+  }
+  placer_.when_informed([this, number = worker.number] {
+    if (const auto found = workers_.find(number); found != workers_.end()) place(found->second);
+  });
+}
+
+void StandIns::vet(Worker& worker) {
+  spread::Launch& launch = *worker.launch;
+  if (context_.setting == Spreading::Off)
+    throw std::runtime_error("root has not set `spread` in this node's settings");
+  if (!launch.obstacle.empty()) throw std::runtime_error(launch.obstacle.substr(0, kLongestReason));
+  const Member* self = context_.node.map().find(context_.self.node);
+  if (self == nullptr || !self->pids.contains(worker.who.subject.pid))
+    throw std::runtime_error("it has been placed before");
+  const std::optional<programs::Peer> peer = programs::peer_of(worker.channel->socket());
+  if (!peer) throw std::runtime_error("it has ended");
+  // Reading a table of mounts takes long, and a job's workers have the same.
+  const ino_t mounts = programs::proc::namespace_of(worker.who.host_pid, "mnt");
+  if (mounts != checked_mounts_ || !by_process_.contains(checked_for_) ||
+      context_.loop.turn_time() >= check_mounts_at_) {
+    check_mounts(worker.who.host_pid);
+    checked_mounts_ = mounts;
+    checked_for_ = worker.who.process;
+    check_mounts_at_ = context_.loop.turn_time() + kMountCheckLasts;
+  }
+  launch.rights = rights_to_carry(*peer, context_.is_local_cluster);
+  launch.rights.pid = worker.who.subject.pid;
+  launch.rights.space = context_.warden.space_tags().name_of(worker.who.subject.credentials.space);
+  if (launch.rights.space.empty()) throw std::runtime_error("its key space is unknown");
+  worker.witness = context_.server.host_thread(launch.witness);
+  worker.host_group = getpgid(worker.who.host_pid);
+  worker.group = programs::proc::status(worker.who.host_pid).value_or(programs::proc::Status{}).group;
+  context_.show_to_shims();
+}
+
+void StandIns::place(Worker& worker) {
+  if (worker.is_leaving || !worker.channel) return;
+  try {
+    const Origin host = placer_.choose(worker.plan, worker.tried);
+    if (host.node == context_.self.node) return keep_here(worker, "");
+    worker.host = host;
+  } catch (const std::runtime_error& error) {
+    return keep_here(worker, error.what());
+  }
+  worker.tried.insert(worker.host->node);
+  worker.place = placer_.take(worker.plan.job, worker.host->node);
+  by_pid_[worker.who.subject.pid] = &worker;
+  post(worker, *worker.launch);
+}
+
+// A job hears each reason once.
+void StandIns::keep_here(Worker& worker, const std::string& why) {
+  if (told_.size() == kMostReasonsRemembered) told_.clear();
+  const bool is_news = !why.empty() && told_.emplace(worker.plan.job, std::hash<std::string>()(why)).second;
+  if (is_news) os::warn_sparingly(fmt::format("process {} is not spread: {:?}", worker.who.subject.pid, why));
+  worker.launch.reset();
+  worker.place = placer_.take(worker.plan.job, context_.self.node);
+  if (worker.channel) worker.channel->send(spread::Refused{is_news ? why : ""});
+}
+
+void StandIns::on_message(const Origin& host, uint64_t number, const spread::Message& message) {
+  const auto found = workers_.find(number);
+  if (found == workers_.end() || found->second.host != host) return;
+  Worker& worker = found->second;
+  if (const auto* refusal = std::get_if<spread::Refused>(&message)) return on_refused(worker, *refusal);
+  if (const auto* stop = std::get_if<spread::Stopped>(&message)) return on_stopped(worker, stop->signal);
+  if (const auto* end = std::get_if<spread::Ended>(&message)) return on_ended(worker, *end);
+  if (const auto* taken = std::get_if<spread::Taken>(&message)) {
+    worker.untaken -= taken->bytes;
+  } else if (std::holds_alternative<spread::Done>(message)) {
+    deliver_next(worker);
+  } else if (worker.channel) {
+    worker.launch.reset();
+    worker.channel->send(message);
+  }
+}
+
+void StandIns::on_refused(Worker& worker, const spread::Refused& refusal) {
+  const std::string name = context_.node.map().find(worker.host->node)->name;
+  leave_host(worker);
+  worker.host.reset();
+  worker.untaken = 0;
+  refusal.try_another ? place(worker) : keep_here(worker, fmt::format("on {}, {}", name, refusal.why));
+  forget_if_over(worker);
+}
+
+void StandIns::on_ended(Worker& worker, const spread::Ended& end) {
+  if (worker.channel) worker.channel->send(end);
+  if (worker.place) leave_host(worker);
+  on_stopped(worker, 0);
+  if (end.is_last) worker.host.reset();
+  forget_if_over(worker);
+}
+
+void StandIns::leave_host(Worker& worker) {
+  if (const auto found = by_pid_.find(worker.who.subject.pid);
+      found != by_pid_.end() && found->second == &worker)
+    by_pid_.erase(found);
+  worker.place.reset();
+  for (Pending& flush : worker.flushes) flush.reset();
+  worker.deliveries.clear();
+  worker.exit.reset();
+}
+
+// An expelled node's programs can no longer run, and calls that their undo could change wait for it.
+void StandIns::on_map_changed() {
+  for (auto next = workers_.begin(); next != workers_.end();) {
+    Worker& worker = next++->second;
+    if (worker.host && context_.node.map().standing(*worker.host) == Standing::Expelled)
+      on_ended(worker, {SIGKILL});
+  }
+}
+
+void StandIns::on_exit(programs::ProcessId process) {
+  if (const auto entry = by_process_.extract(process)) forget_if_over(*entry.mapped());
+}
+
+void StandIns::post(Worker& worker, const spread::Message& message) {
+  if (worker.host) worker.untaken += context_.post(*worker.host, true, worker.number, message);
+}
+
+void StandIns::forget_if_over(Worker& worker) {
+  if (!worker.channel && !worker.host && !by_process_.contains(worker.who.process))
+    workers_.erase(uint64_t{worker.number});
+}
+
+}  // namespace keyspan::agent

@@ -1,0 +1,123 @@
+#pragma once
+
+#include <deque>
+
+#include "agent/spread/context.h"
+#include "agent/spread/placer.h"
+#include "os/descriptors.h"
+
+namespace keyspan::agent {
+
+// The origin's side of spreading. It serves spread.sock, sends each worker to its node, and keeps the
+// stand-in in step with it: stopped when it is, and never seen to end before it.
+class StandIns final : programs::ProcessObserver {
+ public:
+  StandIns(SpreadContext& context, Placer& placer);
+  ~StandIns() override;
+
+  void on_message(const Origin& host, uint64_t number, const spread::Message& message);
+  void on_map_changed();
+
+  // The kernel has signalled `target`, as kill names one for `sender`. Calls `done` once the workers of the
+  // stand-ins among them have the signal too.
+  void flush_signals(int32_t target, int32_t sender, std::function<void()> done);
+
+  // Sends a signal that a worker has addressed to this node. False if it is not for a stand-in to send.
+  bool send_for_worker(const programs::Signal& signal,
+                       const std::function<void(int error, int32_t target, int32_t sender)>& done);
+
+  void poll(Time now);
+  Time next_look() const { return by_pid_.empty() ? kNever : next_look_; }
+
+  // Of the workers that run elsewhere.
+  size_t size() const { return by_pid_.size(); }
+  bool contains(int32_t pid) const { return by_pid_.contains(pid); }
+  std::optional<uid_t> user_of(int32_t pid) const;
+
+  // Stand-ins whose workers run nowhere, yet or any more.
+  int unplaced() const;
+
+ private:
+  static constexpr size_t kMostQueued = 1 << 16;  // signals for one worker
+
+  // Something is done when the last copy of this goes.
+  using Pending = std::shared_ptr<void>;
+
+  struct Delivery {
+    std::optional<spread::Signal> signal;  // none for a flush, which only waits its turn
+    Pending pending;
+  };
+
+  struct Worker {
+    uint64_t number = 0;
+    std::optional<WatchedChannel> channel;  // until the stand-in hangs up
+    os::DescriptorCharge charge;
+    programs::Identity who;
+    std::optional<spread::Launch> launch;  // until it has started
+    spread::Plan plan;
+    pid_t witness = 0;
+    int32_t group = 0;  // as the node numbers it
+    pid_t host_group = 0;
+    Placer::Place place;
+    std::optional<Origin> host;  // while anything of it may run there
+    std::set<NodeId> tried;
+    uint64_t untaken = 0;
+    std::deque<Pending> flushes;  // that the stand-in is to answer; some have been settled otherwise
+    Time flush_by;
+    std::deque<Delivery> deliveries;  // the first is under way
+    std::deque<std::function<void(int)>> kills;
+    programs::ExitHold exit;
+    uint64_t continues = 0;
+    bool has_asked = false;
+    bool is_stopped = false;
+    bool is_leaving = false;
+  };
+
+  void on_leaving(programs::ProcessId process, sysv::KeySpaceId, bool, const programs::ExitHold&) override;
+  void on_exec(programs::ProcessId) override {}
+  void on_exit(programs::ProcessId process) override;
+
+  void accept();
+  void on_readable(uint64_t number);
+  void on_request(Worker& worker, spread::Message& message);
+  void on_hang_up(Worker& worker);
+  void on_launch(Worker& worker, spread::Launch launch);
+  void vet(Worker& worker);
+  void place(Worker& worker);
+  void keep_here(Worker& worker, const std::string& why);
+  void on_refused(Worker& worker, const spread::Refused& refusal);
+  void on_ended(Worker& worker, const spread::Ended& end);
+  void leave_host(Worker& worker);
+  void post(Worker& worker, const spread::Message& message);
+  void forget_if_over(Worker& worker);
+
+  Pending afterwards(std::function<void()> done);
+  void on_signal_request(Worker& worker, const spread::Message& message);
+  void on_stopped(Worker& worker, int signal);
+  void deliver(Worker& worker, Delivery delivery);
+  void deliver_next(Worker& worker);
+  void deliver_unblockable(Worker& worker, int signal, bool for_group);
+  void skip_flushes(Worker& worker);
+  void look_for_stop(Worker& worker);
+
+  SpreadContext& context_;
+  Placer& placer_;
+  os::ForeignFd listener_;
+  os::EventLoop::Watch listener_watch_;
+  std::map<uint64_t, Worker> workers_;
+  std::map<programs::ProcessId, Worker*> by_process_;
+  std::map<int32_t, Worker*> by_pid_;  // those that run elsewhere
+  std::deque<int32_t> flushing_;
+  std::set<std::pair<uint64_t, size_t>> told_;  // jobs, and hashes of reasons
+  uint64_t last_number_ = 0;
+  ino_t checked_mounts_ = 0;
+  programs::ProcessId checked_for_ = 0;  // which keeps that number from being used again
+  Time check_mounts_at_;
+  int32_t swept_ = 0;
+  Time next_look_;
+  Time next_sweep_;
+  const std::shared_ptr<bool> alive_ =
+      std::make_shared<bool>();  // last, so that nothing is answered as the rest goes
+};
+
+}  // namespace keyspan::agent

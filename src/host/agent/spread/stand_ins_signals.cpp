@@ -1,0 +1,187 @@
+// A stand-in passes on the signals that it can block. The agent sees to the other two.
+
+#include <csignal>
+
+#include "abi/spread_marks.h"
+#include "agent/spread/stand_ins.h"
+#include "os/pidfd.h"
+#include "os/proc_stat.h"
+#include "programs/proc.h"
+
+namespace keyspan::agent {
+namespace {
+
+// Nothing tells the agent of a stop. It looks often while a sender waits, and otherwise at a few at a time.
+constexpr Duration kLookInterval = 2ms;
+constexpr Duration kSweepInterval = 100ms;
+constexpr size_t kLooksAtATime = 64;
+
+// A stand-in is its user's process, and must not be able to hold root's kill for ever.
+constexpr Duration kFlushPatience = 30s;
+
+bool is_stopped(pid_t process) { return os::ProcStat(process).state() == 'T'; }
+
+bool is_due(uint64_t signals, int signal) { return (signals >> (signal - 1) & 1) != 0; }
+
+}  // namespace
+
+StandIns::Pending StandIns::afterwards(std::function<void()> done) {
+  return {this, [alive = std::weak_ptr(alive_), done = std::move(done)](void*) {
+            if (!alive.expired()) done();
+          }};
+}
+
+void StandIns::flush_signals(int32_t target, int32_t sender, std::function<void()> done) {
+  const Pending pending = afterwards(std::move(done));
+  const auto flush = [&](Worker& worker) {
+    if (!worker.channel || worker.flushes.size() + worker.deliveries.size() > kMostQueued / 2) return;
+    if (worker.is_leaving) return deliver(worker, {.pending = pending});
+    if (worker.flushes.empty() || !worker.flushes.back()) {
+      worker.flush_by = context_.loop.turn_time() + kFlushPatience;
+      flushing_.push_back(worker.who.subject.pid);
+    }
+    worker.flushes.push_back(pending);
+    worker.channel->send(spread::Flush{});
+    next_look_ = std::min(next_look_, context_.loop.turn_time() + kLookInterval);
+  };
+  if (by_pid_.contains(target)) flush(*by_pid_[target]);
+  if (target > 0 || by_pid_.empty()) return;
+  const pid_t senders_group = target == 0 ? getpgid(context_.server.host_thread(sender)) : 0;
+  for (const auto& [pid, worker] : by_pid_) {
+    if (target == 0 ? worker->host_group == senders_group : -worker->group == target) flush(*worker);
+  }
+}
+
+bool StandIns::send_for_worker(const programs::Signal& signal,
+                               const std::function<void(int, int32_t, int32_t)>& done) {
+  const bool for_group = !signal.queued && signal.value == spread::kStandInsGroup;
+  const int32_t sender = for_group ? signal.target : signal.sender;
+  const int32_t target = for_group ? 0 : signal.target;
+  Worker* worker = by_pid_.contains(sender) ? by_pid_[sender] : nullptr;
+  if (worker == nullptr && !for_group) return false;
+  const uid_t user = worker != nullptr ? worker->who.subject.credentials.uid : 0;
+  const bool may_ask =
+      sender == signal.sender || user == signal.real_uid || user == signal.effective_uid || signal.cap_kill;
+  if (worker == nullptr || !worker->channel || worker->is_leaving || !may_ask) {
+    done(ESRCH, target, sender);
+  } else {
+    worker->kills.emplace_back([=, this](int error) {
+      context_.server.settle_signal(target, error == 0 ? signal.number : 0,
+                                    [=] { done(error, target, sender); });
+    });
+    worker->channel->send(spread::Kill{target, signal.number, signal.queued, signal.value, signal.real_uid,
+                                       signal.cap_kill ? 0 : signal.effective_uid});
+  }
+  return true;
+}
+
+void StandIns::on_signal_request(Worker& worker, const spread::Message& message) {
+  if (const auto* signal = std::get_if<spread::Signal>(&message)) {
+    if (signal->number == SIGCONT) {
+      worker.is_stopped = false;
+      ++worker.continues;
+    }
+    deliver(worker, {*signal});
+  } else if (std::holds_alternative<spread::Flush>(message) && !worker.flushes.empty()) {
+    const Pending pending = std::move(worker.flushes.front());
+    worker.flushes.pop_front();
+    worker.flush_by = context_.loop.turn_time() + kFlushPatience;
+    deliver(worker, {.pending = pending});
+  } else if (const auto* answer = std::get_if<spread::Done>(&message);
+             answer != nullptr && !worker.kills.empty()) {
+    const std::function<void(int)> done = std::move(worker.kills.front());
+    worker.kills.pop_front();
+    done(std::clamp(answer->error, 0, EHWPOISON));
+  }
+}
+
+// Only SIGKILL ends a stand-in before its worker.
+void StandIns::on_leaving(programs::ProcessId process, sysv::KeySpaceId, bool, const programs::ExitHold&) {
+  const auto found = by_process_.find(process);
+  if (found == by_process_.end()) return;
+  Worker& worker = *found->second;
+  if (std::exchange(worker.is_leaving, true) || !worker.host || !worker.place) return;
+  worker.exit = context_.server.delay_exit(worker.who.subject.pid);
+  const bool for_group = is_due(programs::proc::due_signals(worker.witness).fatal, SIGKILL) ||
+                         os::ProcStat(worker.witness).is_dying();
+  deliver_unblockable(worker, SIGKILL, for_group);
+}
+
+void StandIns::on_stopped(Worker& worker, int signal) {
+  const bool is_stopped = signal != 0;
+  const auto outdates_it = [](const Delivery& delivery) {
+    return delivery.signal && (delivery.signal->number == SIGSTOP || delivery.signal->number == SIGCONT);
+  };
+  if (!by_process_.contains(worker.who.process) || std::ranges::any_of(worker.deliveries, outdates_it) ||
+      std::exchange(worker.is_stopped, is_stopped) == is_stopped)
+    return;
+  if (worker.channel && signal != SIGSTOP) worker.channel->send(spread::Stopped{signal, worker.continues});
+  if (is_stopped && signal != SIGSTOP) return;  // which it blocks, and must take by itself
+  siginfo_t info{.si_signo = is_stopped ? SIGSTOP : SIGCONT, .si_code = SI_QUEUE};
+  info.si_value.sival_int = spread::kOwnContinue;
+  syscall(SYS_pidfd_send_signal, worker.who.pidfd, info.si_signo, &info, 0);
+}
+
+void StandIns::deliver(Worker& worker, Delivery delivery) {
+  if (!worker.host || (worker.deliveries.empty() && !delivery.signal)) return;
+  worker.deliveries.push_back(std::move(delivery));
+  if (worker.deliveries.size() == 1) post(worker, *worker.deliveries.front().signal);
+}
+
+void StandIns::deliver_next(Worker& worker) {
+  if (worker.deliveries.empty()) return;
+  std::vector<Pending> finished;
+  do {
+    finished.push_back(std::move(worker.deliveries.front().pending));
+    worker.deliveries.pop_front();
+  } while (!worker.deliveries.empty() && !worker.deliveries.front().signal);
+  if (!worker.deliveries.empty()) post(worker, *worker.deliveries.front().signal);
+}
+
+// The stand-in answers nothing for now, so this delivery does it. That includes the kill by which a worker
+// has ended its own group.
+void StandIns::deliver_unblockable(Worker& worker, int signal, bool for_group) {
+  deliver(worker, {spread::Signal{signal, for_group}});
+  skip_flushes(worker);
+  if (signal != SIGKILL) return;
+  for (auto& done : std::exchange(worker.kills, {}))
+    deliver(worker, {.pending = afterwards([done = std::move(done)] { done(0); })});
+}
+
+void StandIns::skip_flushes(Worker& worker) {
+  for (Pending& flush : worker.flushes) {
+    if (flush) deliver(worker, {.pending = std::move(flush)});
+  }
+}
+
+void StandIns::look_for_stop(Worker& worker) {
+  if (worker.is_leaving || worker.launch || !is_stopped(worker.who.host_pid)) return;
+  if (std::exchange(worker.is_stopped, true)) return skip_flushes(worker);
+  const bool for_group =
+      is_due(programs::proc::due_signals(worker.witness).stopping, SIGSTOP) || is_stopped(worker.witness);
+  deliver_unblockable(worker, SIGSTOP, for_group);
+}
+
+void StandIns::poll(Time now) {
+  if (now < next_look()) return;
+  for (size_t left = std::min(kLooksAtATime, flushing_.size()); left > 0; --left) {
+    const auto found = by_pid_.find(flushing_.front());
+    flushing_.pop_front();
+    if (found == by_pid_.end() || found->second->flushes.empty() || !found->second->flushes.back()) continue;
+    flushing_.push_back(found->first);
+    Worker& worker = *found->second;
+    look_for_stop(worker);
+    if (context_.warden.frozen() || worker.launch) worker.flush_by = now + kFlushPatience;
+    if (now >= worker.flush_by) skip_flushes(worker);
+  }
+  for (size_t left = now < next_sweep_ ? 0 : std::min(kLooksAtATime, size()); left > 0; --left) {
+    const auto next = by_pid_.upper_bound(swept_);
+    const auto [pid, worker] = next == by_pid_.end() ? *by_pid_.begin() : *next;
+    swept_ = pid;
+    look_for_stop(*worker);
+  }
+  if (now >= next_sweep_) next_sweep_ = now + kSweepInterval;
+  next_look_ = flushing_.empty() ? next_sweep_ : now + kLookInterval;
+}
+
+}  // namespace keyspan::agent

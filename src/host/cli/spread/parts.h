@@ -1,0 +1,38 @@
+#pragma once
+
+// keyspan-spread: the two ends of a worker that runs on another node. See spread/protocol.h.
+
+#include <sys/types.h>
+
+#include "cli/enter/enter.h"
+#include "spread/plan.h"
+#include "spread/protocol.h"
+
+namespace keyspan::spread {
+
+// Takes the place of a program that has just been executed, with its user's rights.
+[[noreturn]] void stand_in(const char* plan, const char* program, char** arguments, char** environment);
+
+// Starts a worker for the agent, which is at standard input, and serves it to its end. Needs root.
+void run_guest(const char* run_dir, bool needs_allocation);
+
+// Fills in what the calling process would pass on through an exec. Throws what cannot be carried.
+void survey_process(Launch& launch);
+std::vector<OpenFile> survey_files(const Plan& plan);
+
+// For rt_sigaction. libc's own function passes over the two signals that it keeps for itself.
+struct KernelAction {
+  sighandler_t handler = SIG_DFL;
+  uint64_t flags = 0;
+  uint64_t restorer = 0;
+  uint64_t mask = 0;
+};
+
+FileId id_of(int file);
+
+// For the runner's child, which is in the node and still root. `pipes` has the worker's end for each file
+// that may be forwarded. If it cannot become the worker, it writes why to `report`.
+[[noreturn]] void become_worker(Launch& launch, const enter::Admission& admission, const os::Fd& tracer,
+                                std::vector<os::Fd> pipes, os::Fd report);
+
+}  // namespace keyspan::spread

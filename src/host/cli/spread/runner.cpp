@@ -1,0 +1,267 @@
+// A guest's parent on the node that runs it. It enters the node as `keyspan run` does, but stays root, out of
+// its user's reach, and kills all that is left of the guest once the agent hangs up.
+
+#include <fmt/format.h>
+#include <grp.h>
+#include <linux/sched.h>
+#include <sched.h>
+#include <sys/signalfd.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include <climits>
+#include <filesystem>
+#include <fstream>
+
+#include "abi/spread_marks.h"
+#include "cli/spread/demand.h"
+#include "cli/spread/parts.h"
+#include "os/pidfd.h"
+#include "os/proc.h"
+#include "tracer/guest.h"
+
+namespace keyspan::spread {
+namespace {
+
+namespace fs = std::filesystem;
+
+// packaging/slurm/prolog leaves a note for each job of this machine, which starts with the job's key space.
+// Only the job's owner and their guests can enter that.
+void check_allocation(const Rights& rights) {
+  std::error_code none;
+  for (const fs::directory_entry& note : fs::directory_iterator("/run/keyspan-slurm", none)) {
+    if (std::string space;
+        note.is_regular_file(none) && std::ifstream(note.path()) >> space && space == rights.space)
+      return;
+  }
+  throw std::runtime_error("it is not in the key space of a Slurm job that has this node");
+}
+
+// The agent judges a runner by its real user and its groups.
+enter::Admission enter_as(const Rights& rights, const char* run_dir) {
+  constexpr char kFailure[] = "cannot take its user and groups";
+  os::must(setgroups(rights.groups.size(), rights.groups.data()), kFailure);
+  os::must(setresgid(rights.gid, rights.gid, rights.gid), kFailure);
+  os::must(setresuid(rights.uid, 0, 0), kFailure);
+  enter::Admission admission = enter::ask_to_enter(run_dir, rights.space);
+  os::must(setresuid(0, 0, 0), kFailure);
+  return admission;
+}
+
+// A process group that neither the runner nor the worker leads. Its leader stays a zombie, which keeps the
+// id.
+pid_t make_group() {
+  const pid_t leader = os::must(fork(), "cannot start a process");
+  if (leader == 0) _exit(setpgid(0, 0));
+  setpgid(leader, leader);
+  return leader;
+}
+
+class Runner {
+ public:
+  Runner(Channel& channel, Launch& launch) : channel_(channel), launch_(launch) {}
+  Runner(const Runner&) = delete;
+  ~Runner();
+
+  // Throws only if the worker has not run.
+  void start(const char* run_dir);
+  void serve();
+
+ private:
+  std::vector<os::Fd> make_pipes();
+  os::Fd open_in_cgroup(const char* name, int flags) const;
+  bool read_report();
+  void on_message(Message& message);
+  void send_signal(const Signal& signal) const;
+  void reap();
+  bool has_processes() const;
+
+  Channel& channel_;
+  Launch& launch_;
+  Streams streams_{channel_};
+  Demand demand_{channel_, streams_};
+  tracer::Guest& guest_ = tracer::make_guest();
+  enter::Admission admission_;
+  enter::Helper tracer_;
+  os::Fd events_;
+  os::Fd report_;  // until the worker's exec
+  os::Fd signals_;
+  fs::path mark_;
+  pid_t worker_ = 0;
+  std::optional<int> status_;
+};
+
+Runner::~Runner() {
+  if (worker_ != 0) std::ignore = write(open_in_cgroup("cgroup.kill", O_WRONLY).get(), "1", 1);
+  if (!status_) unlink(mark_.c_str());
+  while (wait(nullptr) > 0) continue;
+}
+
+os::Fd Runner::open_in_cgroup(const char* name, int flags) const {
+  return os::Fd(openat(admission_.cgroup.get(), name, flags | O_CLOEXEC));
+}
+
+void Runner::start(const char* run_dir) {
+  const Rights& rights = launch_.rights;
+  sigset_t all;
+  sigfillset(&all);
+  sigprocmask(SIG_SETMASK, &all, nullptr);
+  signals_ = os::Fd(os::must(signalfd(-1, &all, SFD_CLOEXEC | SFD_NONBLOCK), "cannot watch signals"));
+  if (rights.network_of != 0)
+    os::must(setns(os::open_proc(rights.network_of, "ns/net").get(), CLONE_NEWNET),
+             "cannot join its network");
+  guest_.pid = rights.pid;
+  guest_.parent = launch_.parent;
+  guest_.session.here = setsid();
+  guest_.session.at_origin = launch_.session;
+  guest_.group.here = make_group();
+  guest_.group.at_origin = launch_.group;
+  admission_ = enter_as(rights, run_dir);
+  tracer_ = enter::fork_tracer(admission_);
+  events_ = open_in_cgroup("cgroup.events", O_RDONLY);
+  os::must(setns(admission_.init.get(), CLONE_NEWPID | CLONE_NEWIPC), "cannot enter the node");
+  if (admission_.time_namespace)
+    os::must(setns(admission_.time_namespace.get(), CLONE_NEWTIME), "cannot enter the key space");
+
+  std::vector<os::Fd> pipes = make_pipes();
+  std::array<int, 2> ends{};
+  os::must(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "cannot make a socket");
+  report_ = os::Fd(ends[0]);
+  os::Fd report(ends[1]);
+  clone_args arguments{.flags = CLONE_INTO_CGROUP,
+                       .exit_signal = SIGCHLD,
+                       .set_tid = reinterpret_cast<uintptr_t>(&rights.pid),
+                       .set_tid_size = 1,
+                       .cgroup = static_cast<uint64_t>(admission_.cgroup.get())};
+  worker_ =
+      os::must(syscall(SYS_clone3, &arguments, sizeof arguments), "cannot start a process with its pid");
+  if (worker_ == 0) {
+    report_ = {};
+    become_worker(launch_, admission_, tracer_.socket, std::move(pipes), std::move(report));
+  }
+  guest_.host_pid = worker_;
+  mark_ = fs::path(run_dir) / kGuestMarks / std::to_string(rights.pid);
+  os::must(os::Fd(creat(mark_.c_str(), 0444)).get(), "cannot write in the run directory");
+  if (launch_.group == rights.pid) guest_.group.here = worker_;
+  if (launch_.session != rights.pid)
+    os::must(setpgid(worker_, guest_.group.here), "cannot set its process group");
+  send(report_.get(), "", 1, MSG_NOSIGNAL);
+}
+
+std::vector<os::Fd> Runner::make_pipes() {
+  if (launch_.files.size() > kMostFiles) throw std::runtime_error("it has too many files open");
+  std::vector<os::Fd> workers_ends(launch_.files.size());
+  for (uint32_t stream = 0; stream < launch_.files.size(); ++stream) {
+    const OpenFile& file = launch_.files[stream];
+    if (file.way == OpenFile::Way::Reopen) continue;
+    std::array<int, 2> ends{};
+    os::must(pipe2(ends.data(), O_CLOEXEC), "cannot make a pipe");
+    workers_ends[stream] = os::Fd(ends[file.is_input() ? 0 : 1]);
+    if (file.is_input()) {
+      streams_.add_sink(stream, os::Fd(ends[1]));
+      if (file.way == OpenFile::Way::InputOnDemand) demand_.add(stream);
+    } else {
+      fcntl(ends[0], F_SETPIPE_SZ, PIPE_BUF);  // so that each piece ends where a write did
+      streams_.add_source(stream, os::Fd(ends[0]));
+    }
+  }
+  return workers_ends;
+}
+
+void Runner::serve() {
+  for (int timeout_ms = -1; !channel_.is_broken(); timeout_ms = demand_.look(admission_.cgroup)) {
+    std::array<pollfd, 3> watched{{{channel_.socket(), channel_.events()},
+                                   {report_ ? report_.get() : signals_.get(), POLLIN},
+                                   {status_ ? events_.get() : -1, POLLPRI}}};
+    if (channel_.has_message()) timeout_ms = 0;
+    if (report_) {  // no output may overtake Started
+      poll(watched.data(), watched.size(), timeout_ms);
+      if (watched[1].revents != 0 && !read_report()) return;
+    } else {
+      streams_.wait(watched, timeout_ms);
+    }
+    while (std::optional<Message> message = channel_.receive()) on_message(*message);
+    if (report_) continue;
+    const bool had_ended = status_.has_value();
+    if (watched[1].revents != 0) reap();
+    if (!status_) continue;
+    const bool is_last = !has_processes();
+    if (had_ended && !is_last) continue;
+    streams_.read_last_pieces();
+    channel_.send(Ended{*status_, is_last});
+    if (is_last) return;
+  }
+}
+
+// Returns whether the worker has started.
+bool Runner::read_report() {
+  std::string why(PATH_MAX, '\0');
+  why.resize(std::max<ssize_t>(read(report_.get(), why.data(), why.size()), 0));
+  report_ = {};
+  if (!why.empty()) waitpid(worker_, nullptr, 0);  // its pid is about to be used on the origin
+  channel_.send(why.empty() ? Message(Started{}) : Refused{why});
+  return why.empty();
+}
+
+void Runner::on_message(Message& message) {
+  if (const auto* data = std::get_if<Data>(&message)) demand_.on_data(data->stream);
+  streams_.on_message(message);
+  if (const auto* adopted = std::get_if<Adopted>(&message)) guest_.parent = adopted->parent;
+  if (const auto* signal = std::get_if<Signal>(&message)) {
+    send_signal(*signal);
+    channel_.send(Done{});
+  }
+}
+
+// With the user's rights, except that no worker survives its stand-in.
+void Runner::send_signal(const Signal& signal) const {
+  if (signal.number == SIGKILL && !status_) kill(worker_, SIGKILL);
+  if ((status_ && !signal.for_group) || setresuid(launch_.rights.uid, launch_.rights.uid, 0) != 0) return;
+  if (signal.queued && !signal.for_group) {
+    sigqueue(worker_, signal.number, {.sival_ptr = reinterpret_cast<void*>(signal.value)});
+  } else {
+    kill(signal.for_group ? -guest_.group.here : worker_, signal.number);
+  }
+  std::ignore = setresuid(0, 0, 0);
+}
+
+// The kernel holds the worker's exit until its pages are saved and its undo is committed.
+void Runner::reap() {
+  for (signalfd_siginfo info{}; read(signals_.get(), &info, sizeof info) > 0;) continue;
+  for (int status = 0; !status_ && waitpid(worker_, &status, WNOHANG | WUNTRACED | WCONTINUED) > 0;) {
+    if (WIFEXITED(status) || WIFSIGNALED(status)) {
+      status_ = status;
+      unlink(mark_.c_str());
+    } else {
+      channel_.send(Stopped{WIFSTOPPED(status) ? WSTOPSIG(status) : 0});
+    }
+  }
+}
+
+bool Runner::has_processes() const {
+  std::array<char, 128> text{};
+  return pread(events_.get(), text.data(), text.size() - 1, 0) > 0 &&
+         std::string_view(text.data()).starts_with("populated 1");
+}
+
+}  // namespace
+
+void run_guest(const char* run_dir, bool needs_allocation) {
+  Channel channel(STDIN_FILENO);
+  std::optional<Message> first;
+  for (pollfd agent{STDIN_FILENO, POLLIN}; !first && !channel.is_broken(); first = channel.receive())
+    poll(&agent, 1, -1);
+  if (!first) return;
+  auto& launch = std::get<Launch>(*first);
+  Runner runner(channel, launch);
+  try {
+    if (needs_allocation && launch.rights.uid != 0) check_allocation(launch.rights);
+    runner.start(run_dir);
+  } catch (const std::exception& error) {
+    return channel.send(Refused{error.what()});
+  }
+  runner.serve();
+  channel.drain();
+}
+
+}  // namespace keyspan::spread

@@ -1,0 +1,324 @@
+// The process that a worker's parent knows. It keeps the worker's pid, group and files on the node that
+// started it, passes signals and bytes on, and ends as the worker did.
+//
+// Its own signals go straight to the kernel: through the shim they would wait for this very process.
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/signalfd.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include <cstring>
+#include <fstream>
+
+#include "abi/entry_protocol.h"
+#include "cli/spread/parts.h"
+#include "cli/spread/streams.h"
+#include "os/pidfd.h"
+#include "os/standard_error.h"
+#include "os/unix_socket.h"
+#include "shim/runtime/kernel.h"
+
+namespace keyspan::spread {
+namespace {
+
+using shim::marked;
+using shim::raw;
+using shim::SignalSet;
+
+constexpr SignalSet kAllSignals = ~SignalSet{0};
+
+SignalSet set_blocked(SignalSet blocked) {
+  SignalSet before = 0;
+  raw(SYS_rt_sigprocmask, SIG_SETMASK, &blocked, &before, sizeof blocked);
+  return before;
+}
+
+void say(std::string_view program, std::string_view what) {
+  if (os::is_standard_error(STDERR_FILENO, syscall))
+    fputs(fmt::format("keyspan: {:?} {}\n", program, what).c_str(), stderr);
+}
+
+[[noreturn]] void end_as(int status) {
+  if (WIFSIGNALED(status)) {
+    prctl(PR_SET_DUMPABLE, 0);  // our core would overwrite the worker's
+    std::signal(WTERMSIG(status), SIG_DFL);
+    marked(SYS_kill, getpid(), WTERMSIG(status));
+    set_blocked(~shim::signal_bit(WTERMSIG(status)));
+  }
+  _exit(WEXITSTATUS(status));
+}
+
+// A child in the same process group, which blocks everything. Nothing in a signal says whether it was for the
+// group, but the kernel signals a group's newest members first, so the witness has such a one by the time
+// that we do.
+class Witness {
+ public:
+  Witness() {
+    std::array<int, 2> ends{};
+    os::must(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "cannot make a socket");
+    socket_ = os::Fd(ends[0]);
+    const os::Fd theirs(ends[1]);
+    // With no SIGCHLD, which a worker that stays would find pending.
+    pid_ = os::must(shim::to_libc(raw(SYS_clone, 0)), "cannot start a helper process");
+    if (pid_ == 0) serve(theirs.get());
+  }
+  Witness(const Witness&) = delete;
+  ~Witness() {
+    marked(SYS_kill, pid_, SIGKILL);
+    shim::persist(SYS_wait4, pid_, nullptr, __WALL, nullptr);
+  }
+
+  pid_t pid() const { return pid_; }
+
+  bool take(int signal) const {
+    bool had_it = false;
+    send(socket_.get(), &signal, sizeof signal, MSG_NOSIGNAL);
+    // SIGSTOP for the group, then SIGCONT for us alone, leaves it stopped.
+    for (pollfd answer{socket_.get(), POLLIN}; poll(&answer, 1, kPatienceMs) == 0;)
+      marked(SYS_tgkill, pid_, pid_, SIGCONT);
+    return recv(socket_.get(), &had_it, sizeof had_it, 0) > 0 && had_it;
+  }
+
+ private:
+  static constexpr int kPatienceMs = 20;
+
+  [[noreturn]] static void serve(int socket) {
+    prctl(PR_SET_NAME, "keyspan-witness");
+    if (socket > 0) close_range(0, socket - 1, 0);
+    close_range(socket + 1, ~0U, 0);
+    for (int signal = 0; recv(socket, &signal, sizeof signal, 0) > 0;) {
+      const SignalSet only = shim::signal_bit(signal);
+      const timespec no_wait{};
+      siginfo_t info{};
+      bool has_it = false;
+      while (!has_it && raw(SYS_rt_sigtimedwait, &only, &info, &no_wait, sizeof only) > 0)
+        has_it = info.si_code != SI_TKILL;
+      raw(SYS_write, socket, &has_it, sizeof has_it);
+    }
+    _exit(0);
+  }
+
+  os::Fd socket_;
+  pid_t pid_ = 0;
+};
+
+class StandIn {
+ public:
+  explicit StandIn(Launch& launch) : launch_(launch) {}
+
+  // Returns only if the worker is to run here, with what to tell its user.
+  std::string run();
+
+ private:
+  void survey();
+  void on_message(Message& message);
+  void on_started();
+  void pass_signals_on();
+  void watch_parent();
+  static int send_for_worker(const Kill& kill);
+  void stop_if_due();
+  void end_if_due();
+
+  Launch& launch_;
+  const os::Fd socket_ =
+      os::connect_unix(std::filesystem::path(warden::kNodeDirectory) / kSpreadSocket, SOCK_STREAM);
+  const os::Fd signals_{
+      static_cast<int>(raw(SYS_signalfd4, -1, &kAllSignals, sizeof kAllSignals, SFD_CLOEXEC | SFD_NONBLOCK))};
+  Channel channel_{socket_.get()};
+  Streams streams_{channel_};
+  std::optional<Witness> witness_;
+  os::Fd parent_;
+  bool started_ = false;  // until then signals stay pending, since the worker may yet run here
+  int flushes_due_ = 0;
+  uint64_t continues_ = 0;
+  int stop_due_ = 0;
+  std::optional<int> status_;
+  bool is_over_ = false;   // nothing of the worker's runs any more
+  bool is_urged_ = false;  // its end must not wait for a reader
+  bool is_heir_ = false;
+};
+
+std::string StandIn::run() {
+  if (!socket_ || !signals_) return "it cannot reach the agent";
+  survey();
+  channel_.send(launch_);
+  for (;;) {
+    std::array<pollfd, 3> watched{{{socket_.get(), channel_.events()},
+                                   {started_ ? signals_.get() : -1, POLLIN},
+                                   {started_ ? parent_.get() : -1, POLLIN}}};
+    if (channel_.is_broken()) watched[0].fd = -1;
+    streams_.wait(watched, started_ && flushes_due_ > 0 ? 0 : -1);
+    while (std::optional<Message> message = channel_.receive()) {
+      if (const auto* refusal = std::get_if<Refused>(&*message)) return refusal->why;
+      on_message(*message);
+    }
+    if (channel_.is_broken() && !is_over_) end_as(SIGKILL);
+    if (watched[2].revents != 0) {
+      watch_parent();
+      channel_.send(Adopted{getppid()});
+    }
+    if (started_) pass_signals_on();
+    stop_if_due();
+    end_if_due();
+  }
+}
+
+void StandIn::survey() {
+  try {
+    if (launch_.arguments.size() + launch_.environment.size() > Channel::kLargestMessage / 2)
+      throw std::runtime_error("its arguments and environment are too large");
+    watch_parent();
+    survey_process(launch_);
+    launch_.files = survey_files(Plan::parse(launch_.plan).value_or(Plan{}));
+    launch_.witness = witness_.emplace().pid();
+    kill(launch_.witness,
+         0);  // gets an exit word, so that an exit that waits for the worker holds up no other
+  } catch (const std::exception& error) {
+    launch_ = {.plan = launch_.plan, .obstacle = error.what(), .program = launch_.program};
+  }
+}
+
+void StandIn::watch_parent() {
+  for (pid_t watched = -1; watched != marked(SYS_getppid);) {
+    watched = marked(SYS_getppid);
+    parent_ = os::Fd(marked(SYS_pidfd_open, watched, 0));
+  }
+}
+
+void StandIn::on_message(Message& message) {
+  streams_.on_message(message);
+  if (std::holds_alternative<Started>(message)) on_started();
+  if (std::holds_alternative<Flush>(message)) ++flushes_due_;
+  if (const auto* kill = std::get_if<Kill>(&message)) channel_.send(Done{send_for_worker(*kill)});
+  if (const auto* stop = std::get_if<Stopped>(&message))
+    stop_due_ = stop->continues == continues_ ? stop->signal : 0;
+  if (const auto* end = std::get_if<Ended>(&message)) {
+    status_ = status_.value_or(end->status);
+    is_urged_ |= WIFSIGNALED(*status_);
+    is_over_ = end->is_last;
+    if (is_over_) streams_.close_sources();
+  }
+}
+
+// One descriptor of each is enough, and the worker's close must close them all.
+void StandIn::on_started() {
+  started_ = true;
+  for (uint32_t stream = 0; stream < launch_.files.size(); ++stream) {
+    const OpenFile& file = launch_.files[stream];
+    if (file.way == OpenFile::Way::Reopen) continue;
+    for (const int copy : std::span(file.descriptors).subspan(1)) close(copy);
+    os::Fd own(file.descriptors[0]);
+    if (file.is_input()) {
+      streams_.add_source(stream, std::move(own), file.way == OpenFile::Way::InputOnDemand);
+    } else {
+      streams_.add_sink(stream, std::move(own));
+    }
+  }
+}
+
+void StandIn::pass_signals_on() {
+  for (signalfd_siginfo info{}; read(signals_.get(), &info, sizeof info) > 0;) {
+    const int number = static_cast<int>(info.ssi_signo);
+    const bool queued = info.ssi_code == SI_QUEUE;
+    const bool may_be_groups = info.ssi_code == SI_USER || info.ssi_code == SI_KERNEL;
+    const bool for_group = may_be_groups && witness_ && witness_->take(number);
+    const bool is_own = std::cmp_equal(info.ssi_pid, getpid()) && !for_group;  // as SIGPIPE is
+    if (is_own || (number == SIGCONT && queued && info.ssi_int == kOwnContinue)) continue;
+    if (number == SIGCONT) {
+      ++continues_;
+      stop_due_ = 0;
+    }
+    is_urged_ |= status_ && (number == SIGTERM || number == SIGINT || number == SIGHUP);
+    channel_.send(
+        Signal{number, for_group || is_heir_, static_cast<int32_t>(info.ssi_pid), queued, info.ssi_ptr});
+  }
+  for (; flushes_due_ > 0; --flushes_due_) channel_.send(Flush{});
+}
+
+// A worker of root's may have given up rights since it started.
+int StandIn::send_for_worker(const Kill& kill) {
+  const bool is_root = getuid() == 0;
+  if (const long error = is_root ? raw(SYS_setresuid, kill.real_uid, kill.effective_uid, 0) : 0)
+    return -error;
+  siginfo_t info{.si_signo = kill.number, .si_code = SI_QUEUE};
+  info.si_pid = getpid();
+  info.si_uid = getuid();
+  info.si_value.sival_ptr = reinterpret_cast<void*>(kill.value);
+  const long result = marked(kill.queued ? SYS_rt_sigqueueinfo : SYS_kill, kill.target, kill.number, &info);
+  if (is_root) raw(SYS_setresuid, 0, 0, 0);
+  return -result;
+}
+
+// The agent says that the worker runs again, and then sends SIGCONT. So either the message is here, or that
+// signal will cancel the stop.
+void StandIn::stop_if_due() {
+  const int signal = stop_due_;
+  if (signal == 0) return;
+  const SignalSet only = shim::signal_bit(signal);
+  const timespec no_wait{};
+  std::signal(signal, SIG_DFL);
+  marked(SYS_tgkill, getpid(), getpid(), signal);
+  while (std::optional<Message> message = channel_.receive()) on_message(*message);
+  if (std::exchange(stop_due_, 0) == 0 || status_)
+    return void(raw(SYS_rt_sigtimedwait, &only, nullptr, &no_wait, sizeof only));
+  set_blocked(~only);
+  set_blocked(kAllSignals);
+}
+
+// A child, the heir, takes over what outlasts the worker: its descendants, or output that nobody has read
+// yet.
+void StandIn::end_if_due() {
+  if (!status_) return;
+  const bool is_done = is_over_ && !streams_.has_unwritten();
+  if (is_heir_ && is_done) _exit(0);
+  if (is_heir_ || (streams_.has_unwritten() && !is_urged_)) return;
+  if (const int error = streams_.file_error()) {
+    say(launch_.program, fmt::format("has lost output: {}", strerror(error)));
+    if (*status_ == 0) status_ = W_EXITCODE(enter::kExitKeyspanFailed, 0);
+  }
+  witness_.reset();
+  if (is_done || fork() != 0) end_as(*status_);
+  prctl(PR_SET_NAME, "keyspan-heir");
+  is_heir_ = true;
+  parent_ = {};
+}
+
+std::string join(char** words) {
+  std::string text;
+  for (; *words != nullptr; ++words) text.append(*words) += '\0';
+  return text;
+}
+
+// The kernel has put a script's interpreter in front of its path, and will do so again.
+char** without_interpreter(const char* program, char** arguments) {
+  std::array<char, 2> start{};
+  std::ifstream(program).read(start.data(), start.size());
+  if (start != std::array{'#', '!'}) return arguments;
+  for (char** word = arguments + 1; *word != nullptr; ++word) {
+    if (strcmp(*word, program) == 0) return word;
+  }
+  return arguments;
+}
+
+}  // namespace
+
+void stand_in(const char* plan, const char* program, char** arguments, char** environment) {
+  const SignalSet blocked = set_blocked(kAllSignals);
+  prctl(PR_SET_NAME, basename(program));
+  arguments = without_interpreter(program, arguments);
+  Launch launch{.plan = plan,
+                .program = program,
+                .arguments = join(arguments),
+                .environment = join(environment),
+                .blocked = blocked};
+  if (const std::string why = StandIn(launch).run(); !why.empty()) say(program, kStays + why);
+  set_blocked(blocked);
+  execve(program, arguments, environment);
+  say(program, fmt::format("cannot be run: {}", strerror(errno)));
+  _exit(enter::kExitCannotExecute);
+}
+
+}  // namespace keyspan::spread

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <poll.h>
+
+#include <deque>
+#include <map>
+#include <span>
+
+#include "os/fd.h"
+#include "spread/channel.h"
+
+namespace keyspan::spread {
+
+// One side of a worker's forwarded files. It reads sources and writes sinks, in pieces of at most PIPE_BUF
+// that it never splits, so that the writes of several workers to one pipe stay whole.
+class Streams {
+ public:
+  explicit Streams(Channel& channel) : channel_(channel) {}
+
+  void add_source(uint32_t stream, os::Fd file, bool on_demand = false);
+  void add_sink(uint32_t stream, os::Fd file);
+
+  // Ignores what is not about a stream.
+  void on_message(Message& message);
+
+  // Polls `others` along with its own files, and serves those.
+  void wait(std::span<pollfd> others, int timeout_ms = -1);
+
+  // Sends a piece of each source that has one, whatever the window.
+  void read_last_pieces();
+
+  void close_sources() { sources_.clear(); }
+  bool has_unwritten() const;
+
+  // Why output for a regular file was lost, or 0.
+  int file_error() const { return file_error_; }
+
+  // -1 once it is closed.
+  int sink(uint32_t stream) const;
+
+ private:
+  struct Source {
+    os::Fd file;
+    bool on_demand = false;
+    size_t wanted = 0;
+    int64_t in_flight = 0;
+  };
+
+  struct Sink {
+    os::Fd file;
+    bool is_regular = false;
+    std::deque<std::string> pieces;
+    int64_t unwritten = 0;
+  };
+
+  void read_piece(uint32_t stream);
+  void write_pieces(uint32_t stream);
+  void break_sink(uint32_t stream);
+
+  Channel& channel_;
+  std::map<uint32_t, Source> sources_;
+  std::map<uint32_t, Sink> sinks_;
+  int file_error_ = 0;
+};
+
+}  // namespace keyspan::spread

@@ -1,0 +1,57 @@
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/personality.h>
+#include <sys/stat.h>
+#include <sys/time.h>
+#include <sys/wait.h>
+
+#include <filesystem>
+
+#include "abi/undo_marks.h"
+#include "cli/spread/parts.h"
+#include "shim/runtime/kernel.h"
+
+namespace keyspan::spread {
+namespace {
+
+void refuse_what_exec_keeps() {
+  if (siginfo_t child{}; waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT | __WALL) == 0)
+    throw std::runtime_error("it has children already");
+  for (const auto kind : {ITIMER_REAL, ITIMER_VIRTUAL, ITIMER_PROF}) {
+    if (itimerval timer{}; getitimer(kind, &timer) == 0 && timerisset(&timer.it_value))
+      throw std::runtime_error("it has a timer running");
+  }
+  if (access(fmt::format("{}{}", programs::kUndoMarksPath, getpid()).c_str(), F_OK) == 0)
+    throw std::runtime_error("it has used SEM_UNDO before its exec");
+}
+
+uint64_t ignored_signals() {
+  uint64_t ignored = 0;
+  for (int signal = 1; signal < NSIG; ++signal) {
+    KernelAction action;
+    shim::raw(SYS_rt_sigaction, signal, nullptr, &action, sizeof action.mask);
+    if (action.handler == SIG_IGN) ignored |= shim::signal_bit(signal);
+  }
+  return ignored;
+}
+
+}  // namespace
+
+void survey_process(Launch& launch) {
+  refuse_what_exec_keeps();
+  struct stat program{};
+  os::must(stat(launch.program.c_str(), &program), "cannot find its file");
+  launch.program_size = program.st_size;
+  launch.program_time = program.st_mtime;
+  launch.folder = std::filesystem::current_path();
+  // A program goes to the root in order to depend on no folder.
+  if (launch.folder != "/") launch.folder_id = id_of(os::Fd(open(".", O_PATH | O_CLOEXEC)).get());
+  umask(launch.umask = umask(0));
+  launch.persona = personality(0xffffffff);
+  launch.ignored = ignored_signals();
+  launch.parent = getppid();
+  launch.group = getpgrp();
+  launch.session = getsid(0);
+}
+
+}  // namespace keyspan::spread

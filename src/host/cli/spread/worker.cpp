@@ -1,0 +1,138 @@
+// The steps from the runner's child to the worker. All that the stand-in has named is opened with the user's
+// rights.
+
+#include <fmt/format.h>
+#include <sched.h>
+#include <sys/personality.h>
+#include <sys/prctl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "cli/spread/parts.h"
+#include "os/proc.h"
+#include "os/standard_error.h"
+#include "shim/runtime/kernel.h"
+
+namespace keyspan::spread {
+namespace {
+
+using Way = OpenFile::Way;
+
+// The groups are the user's already. Limits are only raised here, since the steps that follow need room.
+void take_rights(const Rights& rights) {
+  for (int resource = 0; resource < RLIM_NLIMITS; ++resource) {
+    rlimit limit{};
+    getrlimit(resource, &limit);
+    limit.rlim_cur = limit.rlim_max = std::max<rlim_t>(limit.rlim_max, rights.limits.at(resource).second);
+    os::must(setrlimit(resource, &limit), "cannot have its limits");
+  }
+  const sched_param priority{rights.priority};
+  os::must(sched_setscheduler(0, rights.policy, &priority), "cannot have its scheduling policy");
+  os::must(setpriority(PRIO_PROCESS, 0, rights.nice), "cannot have its priority");
+  os::must(write(os::open_proc(rights.pid, "oom_score_adj", O_WRONLY).get(), rights.oom_score.data(),
+                 rights.oom_score.size()),
+           "cannot have its oom_score_adj");
+  for (unsigned long number = 0; prctl(PR_CAPBSET_READ, number) >= 0; ++number) {
+    if ((rights.capability_bound >> number & 1) == 0)
+      os::must(prctl(PR_CAPBSET_DROP, number), "cannot give up a capability");
+  }
+  os::must(setresuid(rights.uid, rights.uid, rights.uid), "cannot give up privileges");
+}
+
+void take_limits(const Rights& rights) {
+  for (int resource = 0; resource < RLIM_NLIMITS; ++resource) {
+    const rlimit limit{rights.limits.at(resource).first, rights.limits.at(resource).second};
+    os::must(setrlimit(resource, &limit), "cannot have its limits");
+  }
+}
+
+bool is_at(const std::string& path, const FileId& id) {
+  const os::Fd file(open(path.c_str(), O_PATH | O_CLOEXEC));
+  return file && (id == FileId{} || id_of(file.get()) == id);
+}
+
+void find_folder_and_program(const Launch& launch) {
+  if (!is_at(launch.folder, launch.folder_id) || chdir(launch.folder.c_str()) != 0)
+    throw std::runtime_error(fmt::format("the folder {:?} is not shared", launch.folder));
+  struct stat program{};
+  os::must(stat(launch.program.c_str(), &program), "cannot find the program");
+  if (program.st_size != launch.program_size || program.st_mtime != launch.program_time)
+    throw std::runtime_error("the program has another size or time of change");
+}
+
+os::Fd open_file(const OpenFile& file, os::Fd pipe) {
+  if ((file.way == Way::Reopen || file.way == Way::ReopenOrOutput) && is_at(file.path, file.id)) {
+    const int flags = (file.flags & ~(O_CREAT | O_TRUNC)) | O_CLOEXEC | O_NOCTTY;
+    os::Fd reopened(os::must(shim::to_libc(shim::marked(SYS_open, file.path.c_str(), flags)),
+                             fmt::format("cannot open {:?}", file.path)));
+    if (file.offset > 0) os::must(lseek(reopened.get(), file.offset, SEEK_SET), "cannot set a file's offset");
+    return reopened;
+  }
+  if (!pipe) throw std::runtime_error(fmt::format("the open file {:?} is not shared", file.path));
+  fcntl(pipe.get(), F_SETFL, file.flags & (O_NONBLOCK | O_APPEND));
+  return pipe;
+}
+
+os::Fd copy_from(int lowest, const os::Fd& file) {
+  return os::Fd(os::must(fcntl(file.get(), F_DUPFD_CLOEXEC, lowest), "cannot copy a descriptor"));
+}
+
+// Each goes by way of a number that none of them is to have.
+void place_files(const std::vector<OpenFile>& files, std::vector<os::Fd> pipes, os::Fd& report) {
+  int highest = 0;
+  for (const OpenFile& file : files) {
+    for (const int number : file.descriptors) highest = std::clamp(number, highest, INT32_MAX - 1);
+  }
+  report = copy_from(highest + 1, report);
+  std::vector<os::Fd> opened;
+  for (size_t i = 0; i < files.size(); ++i) {
+    opened.push_back(copy_from(highest + 1, open_file(files[i], std::move(pipes[i]))));
+    if (files[i].is_standard_error) os::mark_standard_error(opened[i].get(), syscall);
+  }
+  os::must(close_range(0, ~0U, CLOSE_RANGE_CLOEXEC), "cannot close the runner's files");
+  for (size_t i = 0; i < files.size(); ++i) {
+    for (const int number : files[i].descriptors)
+      os::must(shim::to_libc(shim::marked(SYS_dup2, opened[i].get(), number)), "cannot copy a descriptor");
+  }
+}
+
+std::vector<char*> split(std::string& words) {
+  std::vector<char*> pointers;
+  for (size_t at = 0; at < words.size(); at += strlen(&words[at]) + 1) pointers.push_back(&words[at]);
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+}  // namespace
+
+void become_worker(Launch& launch, const enter::Admission& admission, const os::Fd& tracer,
+                   std::vector<os::Fd> pipes, os::Fd report) {
+  try {
+    enter::mount_node_view(admission);
+    enter::install_filter(tracer, 0, launch.parent);
+    take_rights(launch.rights);
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    if (char go = 0; read(report.get(), &go, 1) != 1) _exit(enter::kExitKeyspanFailed);  // it has its group
+    if (launch.session == launch.rights.pid) setsid();
+    find_folder_and_program(launch);
+    place_files(launch.files, std::move(pipes), report);
+    const std::vector<char*> arguments = split(launch.arguments);
+    const std::vector<char*> environment = split(launch.environment);
+    umask(launch.umask);
+    personality(launch.persona);
+    for (int signal = 1; signal < NSIG; ++signal) {
+      const KernelAction action{(launch.ignored & shim::signal_bit(signal)) != 0 ? SIG_IGN : SIG_DFL};
+      shim::raw(SYS_rt_sigaction, signal, &action, nullptr, sizeof action.mask);
+    }
+    take_limits(launch.rights);
+    shim::raw(SYS_rt_sigprocmask, SIG_SETMASK, &launch.blocked, nullptr, sizeof launch.blocked);
+    os::must(execve(launch.program.c_str(), arguments.data(), environment.data()), "cannot run the program");
+  } catch (const std::exception& error) {
+    std::ignore = write(report.get(), error.what(), strlen(error.what()));
+  }
+  _exit(enter::kExitKeyspanFailed);
+}
+
+}  // namespace keyspan::spread

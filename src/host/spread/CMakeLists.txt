@@ -1,0 +1,1 @@
+keyspan_library(spread ks_os)

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <optional>
+
+#include "base/bytes.h"
+#include "spread/protocol.h"
+
+namespace keyspan::spread {
+
+Bytes to_bytes(const Message& message);
+std::optional<Message> from_bytes(const Bytes& bytes);
+
+// Messages on a Unix stream socket, which it borrows. Only drain() blocks.
+class Channel {
+ public:
+  static constexpr size_t kLargestMessage = 1 << 20;
+  static constexpr size_t kLargestBacklog = 8 << 20;  // above the windows of all streams together
+
+  explicit Channel(int socket) : socket_(socket) {}
+
+  void send(const Message& message);
+  void flush();
+  void drain();
+  bool has_backlog() const { return !out_.empty(); }
+
+  // Nothing if no whole message has come.
+  std::optional<Message> receive();
+
+  // Whether receive() has one without reading.
+  bool has_message() const;
+
+  // The other end has hung up, sent nonsense, or let too much pile up.
+  bool is_broken() const { return broken_; }
+
+  int socket() const { return socket_; }
+  short events() const;  // to poll for
+
+ private:
+  uint32_t next_size() const;
+
+  int socket_;
+  Bytes in_;
+  Bytes out_;
+  bool broken_ = false;
+};
+
+}  // namespace keyspan::spread

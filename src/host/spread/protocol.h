@@ -1,0 +1,209 @@
+#pragma once
+
+// What passes between a spread worker's stand-in, the two agents, and its runner on the other node:
+//
+//     parent ── stand-in ── origin's agent ── host's agent ── runner ── worker
+//
+// See journal/decisions/spreading-workers.md.
+
+#include <sys/resource.h>
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/fields.h"
+
+namespace keyspan::spread {
+
+inline constexpr char kSpreadSocket[] = "spread.sock";  // in the run directory
+inline constexpr size_t kMostFiles = 64;                // open in one worker as it starts
+
+// The value of a SIGCONT by which the agent wakes a stand-in whose worker runs again.
+inline constexpr int kOwnContinue = 0x6b73'636f;
+
+// Equal on two nodes only for one and the same file.
+struct FileId {
+  std::string file_system;
+  uint64_t inode = 0;
+
+  bool operator==(const FileId&) const = default;
+  KS_FIELDS(file_system, inode)
+};
+
+// One open file of the worker's.
+struct OpenFile {
+  enum class Way : uint8_t {
+    Reopen,
+    ReopenOrOutput,
+    Output,
+    Input,          // that nobody else reads, so it is read ahead
+    InputOnDemand,  // read only while the worker waits in a read, and no more than it asks for
+  };
+
+  Way way{};
+  std::vector<int32_t> descriptors;
+  int32_t flags = 0;
+  bool is_standard_error = false;  // see os/standard_error.h
+  std::string path;
+  FileId id;
+  int64_t offset = 0;
+
+  bool is_input() const { return way == Way::Input || way == Way::InputOnDemand; }
+  KS_FIELDS(way, descriptors, flags, is_standard_error, path, id, offset)
+};
+
+// What the worker may do. The origin's agent has this from the kernel, and overwrites the stand-in's.
+struct Rights {
+  int32_t pid = 0;
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  std::vector<uint32_t> groups;
+  uint64_t capability_bound = 0;
+  std::array<std::pair<uint64_t, uint64_t>, RLIM_NLIMITS> limits;  // soft and hard
+  int32_t nice = 0;
+  int32_t policy = 0;
+  int32_t priority = 0;
+  std::string oom_score;
+  std::string space;
+  int32_t network_of = 0;  // in a local cluster: the process whose network namespace it is to have
+
+  KS_FIELDS(pid, uid, gid, groups, capability_bound, limits, nice, policy, priority, oom_score, space,
+            network_of)
+};
+
+// The stand-in's first message, and the runner's.
+struct Launch {
+  std::string plan;
+  std::string obstacle;  // why the stand-in has found that the worker must stay
+  Rights rights;
+  std::string program;
+  int64_t program_size = 0;
+  int64_t program_time = 0;
+  std::string arguments;  // each ends in a null
+  std::string environment;
+  std::string folder;
+  FileId folder_id;
+  std::vector<OpenFile> files;
+  uint32_t umask = 0;
+  uint32_t persona = 0;
+  uint64_t blocked = 0;
+  uint64_t ignored = 0;
+  int32_t parent = 0;
+  int32_t group = 0;
+  int32_t session = 0;
+  int32_t witness = 0;
+
+  KS_FIELDS(plan, obstacle, rights, program, program_size, program_time, arguments, environment, folder,
+            folder_id, files, umask, persona, blocked, ignored, parent, group, session, witness)
+};
+
+struct Started {
+  KS_NO_FIELDS
+};
+
+// The worker has not run. A stand-in that gets this runs it itself, and prints any reason.
+struct Refused {
+  std::string why;
+  bool try_another = false;
+
+  KS_FIELDS(why, try_another)
+};
+
+// A stream is named by its place in Launch::files.
+struct Data {
+  uint32_t stream = 0;
+  std::string bytes;  // none at the end
+
+  KS_FIELDS(stream, bytes)
+};
+
+// From a stream's receiver.
+struct Flow {
+  enum class Kind : uint8_t {
+    Written,  // so much of the window is free again
+    Wanted,   // one read of up to so many bytes is due, or none any more
+    Broken,   // nobody reads it any more
+  };
+
+  uint32_t stream = 0;
+  Kind kind{};
+  uint32_t amount = 0;
+
+  KS_FIELDS(stream, kind, amount)
+};
+
+// One that the stand-in has had, for the worker. It is answered with Done.
+struct Signal {
+  int32_t number = 0;
+  bool for_group = false;
+  int32_t sender = 0;  // 0 for the kernel, or a process outside
+  bool queued = false;
+  uint64_t value = 0;
+
+  KS_FIELDS(number, for_group, sender, queued, value)
+};
+
+// The worker signals a process of the origin, where only the stand-in has its pid. It is answered with Done.
+struct Kill {
+  int32_t target = 0;
+  int32_t number = 0;
+  bool queued = false;
+  uint64_t value = 0;
+  uint32_t real_uid = 0;
+  uint32_t effective_uid = 0;
+
+  KS_FIELDS(target, number, queued, value, real_uid, effective_uid)
+};
+
+struct Done {
+  int32_t error = 0;
+
+  KS_FIELDS(error)
+};
+
+// The stand-in sends this back after every Signal that it had by then.
+struct Flush {
+  KS_NO_FIELDS
+};
+
+// The stand-in's parent has ended.
+struct Adopted {
+  int32_t parent = 0;
+
+  KS_FIELDS(parent)
+};
+
+struct Stopped {
+  int32_t signal = 0;      // 0 if it runs again
+  uint64_t continues = 0;  // the SIGCONTs that the stand-in had passed on; a later one outdates this
+
+  KS_FIELDS(signal, continues)
+};
+
+// If the worker leaves processes behind, this comes again once they have ended too.
+struct Ended {
+  int32_t status = 0;  // as from wait
+  bool is_last = true;
+
+  KS_FIELDS(status, is_last)
+};
+
+// Between agents: the host has taken so many of the origin's bytes.
+struct Taken {
+  uint64_t bytes = 0;
+
+  KS_FIELDS(bytes)
+};
+
+// Between agents: nothing stands in any more, so all that is left of the worker is to be killed.
+struct Abandoned {
+  KS_NO_FIELDS
+};
+
+using Message = std::variant<Launch, Started, Refused, Data, Flow, Signal, Kill, Done, Flush, Adopted,
+                             Stopped, Ended, Taken, Abandoned>;
+
+}  // namespace keyspan::spread

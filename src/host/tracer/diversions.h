@@ -1,0 +1,53 @@
+#pragma once
+
+#include <linux/seccomp.h>
+#include <sys/types.h>
+#include <sys/user.h>
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "os/fd.h"
+
+namespace keyspan::tracer {
+
+// A stand-in's first two variables start so. They have the job's plan, and the path that was executed.
+inline constexpr char kStandInMark[] = "KEYSPAN_STAND_IN=";
+
+// Makes each program that `keyspan run --spread` names execute its stand-in, as libc sets the thread pointer.
+// By then the exec has succeeded, however it was made, and no code of the program's own has run.
+class Diversions {
+ public:
+  explicit Diversions(int listener) : listener_(listener) {}
+
+  // True if the process is now being diverted. The notice must be answered either way.
+  bool begin(const seccomp_notif& notice);
+
+  // Takes what waitpid has given, unless the thread is none of its own.
+  bool on_status(pid_t thread, int status);
+
+ private:
+  struct Diversion {
+    int stand_in = -1;  // a descriptor of the process's
+    uint64_t arguments = 0;
+    std::string plan;
+    std::string program;
+    std::optional<user_regs_struct> saved;  // once the exec is set up
+    int stops = 0;                          // at that call
+  };
+
+  std::optional<std::string> plan_of(pid_t process);
+  bool is_first_time(pid_t process, uint64_t birth);
+  const char* seize(const seccomp_notif& notice, Diversion& diversion);
+  static bool set_up_exec(pid_t process, Diversion& diversion);
+
+  const int listener_;
+  os::Fd stand_in_;
+  bool has_seen_plan_ = false;
+  std::map<pid_t, Diversion> open_;
+  std::map<pid_t, uint64_t> placed_;  // with their times of birth
+  size_t prune_at_ = 0;
+};
+
+}  // namespace keyspan::tracer

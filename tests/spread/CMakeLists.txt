@@ -1,0 +1,10 @@
+foreach(name migrate migrate-static)
+  add_executable(${name} migrate.c)
+  target_compile_definitions(${name} PRIVATE _GNU_SOURCE)
+  target_compile_options(${name} PRIVATE -fno-sanitize=all)
+  target_link_options(${name} PRIVATE -fno-sanitize=all)
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+endforeach()
+target_link_options(migrate-static PRIVATE -static)
+
+keyspan_pytests(spread CORES 2)

@@ -1,0 +1,66 @@
+"""Runs jobs whose master and workers are pieces of Python."""
+
+import json
+import subprocess
+import textwrap
+
+from localcluster import LocalCluster
+
+PRELUDE = """
+import ctypes, os, signal, sys, time
+from signal import *
+libc = ctypes.CDLL(None, use_errno=True)
+def say(*words): os.write(1, (" ".join(map(str, words)) + "\\n").encode())
+def node(): return os.readlink("/proc/self/ns/pid")
+def words(code): return ["./worker", "-ISc", os.environ["PRELUDE"] + "arrive()\\n" + code]
+def arrive():
+    with open(os.environ["PLACES"], "a") as file: file.write("away\\n" if node() != os.environ["HOME_NODE"] else "home\\n")
+def start(code, prepare=lambda: None):
+    if pid := os.fork(): return pid
+    prepare()
+    os.execv("./worker", words(code))
+def start_ready(code, prepare=lambda: None):
+    "The worker calls ready()."
+    pthread_sigmask(SIG_BLOCK, [SIGRTMIN])
+    pid = start(code, prepare)
+    assert sigwaitinfo([SIGRTMIN]).si_pid == pid
+    return pid
+def ready(): os.kill(os.getppid(), SIGRTMIN)
+def wait(pid, options=0): return os.waitpid(pid, options)[1]
+def pipe(): return os.pipe2(0)
+def read_all(file): return b"".join(iter(lambda: os.read(file, 65536), b""))
+def semop(id, by, flags=0): assert libc.semop(id, (ctypes.c_short * 3)(0, by, flags), 1) == 0
+os.environ.setdefault("HOME_NODE", node())
+os.environ.setdefault("PLACES", os.path.abspath("places"))
+"""
+
+
+def master(code):
+    return ["env", f"PRELUDE={PRELUDE}", "/usr/bin/python3", "-ISc", PRELUDE + textwrap.dedent(code)]
+
+
+def places(folder):
+    """Where each worker since the last look has run."""
+    found = (folder / "places").read_text().split()
+    (folder / "places").unlink()
+    return found
+
+
+class SpreadCluster(LocalCluster):
+    def command(self, node, program):
+        """`node` may be a list: a node, and options of `keyspan run`."""
+        node, *options = node if isinstance(node, list) else [node]
+        keyspan, run, *rest = super().command(node, program)
+        return [keyspan, run, *map(str, options), *rest]
+
+    def job(self, program, *options, nodes="node[1-3]", **how):
+        if "input" not in how:
+            how.setdefault("stdin", subprocess.DEVNULL)
+        return self.run([0, "--spread", "worker", *(["--nodes", nodes] if nodes else []), *options], program, **how)
+
+    def start_job(self, program, *options):
+        return self.start([0, "--spread", "worker", *options], program, stdin=subprocess.DEVNULL,
+                          stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+
+    def processes(self, *options, node=0):
+        return json.loads(self.keyspan("ps", "--node", node, "--json", *options).stdout)

@@ -1,0 +1,126 @@
+"""Where workers go, why some stay, and what `keyspan ps` shows."""
+
+import collections
+import json
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+from jobs import SpreadCluster, master, places
+from localcluster import BIN, eventually, run_checked
+
+AS_USER = ["setpriv", "--reuid=4321", "--regid=4321", "--clear-groups"]
+
+OBSTACLES = {
+    "is a socket": "import socket; os.dup2(socket.socketpair()[0].detach(), 9)",
+    "only this machine has": "os.dup2(os.eventfd(0), 9)",
+    "whose offset it shares": "os.dup2(common, 9)",
+    "other processes may read": "os.dup2(out, 9)",
+    "a locked file": "os.dup2(os.open('data', os.O_RDWR), 9); libc.flock(9, 2)",
+    "has no name": "os.dup2(os.memfd_create('x'), 9)",
+    "the open file": "os.dup2(os.open('/dev/shm/file', os.O_RDWR | os.O_CREAT), 9)",
+    "the folder": "os.system('ln -sf /usr/bin/python3 /dev/shm/worker'); os.chdir('/dev/shm')",
+    "cannot find the program": "os.system('ln -sf /usr/bin/python3 /dev/shm/worker'); os.execv('/dev/shm/worker', words('os._exit(7)'))",
+    "a timer": "alarm(1000)",
+    "children": "os.fork() or os._exit(0)",
+    "SEM_UNDO": "semop(libc.semget(0, 1, 0o600), 1, 0x1000)",
+    # Each of these would have more rights on another node.
+    "no privileges": "libc.prctl(38, 1, 0, 0, 0)",
+    "gains privileges": "os.setresgid(1, 2, 2)",
+    "capabilities": "libc.prctl(28, 1, 0, 0, 0)",
+    "a mount of its own": "libc.unshare(0x20000); libc.mount(b'none', b'/mnt', b'tmpfs', 0, None)",
+}
+
+
+@pytest.mark.parametrize("reason", OBSTACLES)
+def test_what_cannot_be_carried_runs_at_home_and_says_why(cluster, folder, reason):
+    done = cluster.job(master(f"""
+        common, (out, _) = os.open("data", os.O_RDWR | os.O_CREAT), os.pipe()
+        def prepare(): {OBSTACLES[reason]}
+        say(wait(start("os._exit(8 if sigpending() else 7)", prepare)) >> 8)
+    """))
+    [message] = done.stderr.splitlines()
+    assert "runs on the node that started it" in message and reason in message
+    assert (done.stdout, places(folder)) == ("7\n", ["home"])
+
+
+CROWD = """
+    pids = [start_ready("say(node()); ready(); pause()") for _ in range({})]
+    for pid in pids: os.kill(pid, SIGTERM); wait(pid)
+"""
+
+
+def shares(done):
+    return sorted(collections.Counter(done.stdout.split()).values())
+
+
+def test_workers_beyond_the_limit_stay_with_one_message(cluster, folder):
+    done = cluster.job(master(CROWD.format(7)), "--per-node", 2, nodes="node1,node3")
+    assert (shares(done), places(folder)) == ([2, 2, 3], ["away"] * 4 + ["home"] * 3)
+    assert len(done.stderr.splitlines()) == 1 and "--per-node 2" in done.stderr
+
+
+def test_slurms_allocation_is_the_default_list(cluster, folder):
+    done = cluster.job(master(CROWD.format(2)), nodes=None, env=os.environ | {"SLURM_JOB_NODELIST": "gpu[1-2],node[2]"})
+    assert done.stdout == cluster.run(2, ["readlink", "/proc/self/ns/pid"]).stdout * 2
+
+
+@pytest.mark.parametrize("options, message", [
+    (["--spread", "worker", "--nodes", "node[1-9]"], 'no node "node4"'),
+    (["--spread", "worker", "--nodes", "node[1"], "not a list of nodes"),
+    (["--spread", "worker", "--per-node", "0"], "--per-node"),
+    (["--spread", "bin/"], "name a program"),
+    (["--nodes", "node1"], "--spread"),
+])
+def test_bad_options_are_refused(cluster, options, message):
+    done = cluster.run([0, *options], ["echo", "ran"], check=False)
+    assert done.returncode != 0 and not done.stdout and message in done.stderr
+
+
+def test_ps_shows_each_worker_once_where_it_runs_and_a_second_job_avoids_it(folder):
+    with SpreadCluster(nodes=3) as cluster:
+        job = cluster.start_job(AS_USER + master("say(os.getpid(), *[start_ready('ready(); pause()') for _ in range(3)]); pause()"),
+                                "--nodes", "node1")
+        parent, *workers = map(int, job.stdout.readline().split())
+        cluster.start([2, "--space", "other"], ["sleep", "600"])
+        eventually(lambda: [each["command"] for each in cluster.processes("--space", "other")] == ["sleep"])
+        shown = cluster.processes("--job", parent)
+        assert [(each["pid"], each["node"], each["uid"], each["command"]) for each in shown] == [
+            (parent, "node0", 4321, "python3"), *((pid, "node1", 4321, "worker") for pid in workers)]
+        assert len(cluster.keyspan("ps").stdout.splitlines()) == 6
+        ps = [shutil.copy(BIN / "keyspan", folder), "ps", "--json", "--dir", cluster.directory, "--node", 2]
+        assert [each["pid"] for each in json.loads(run_checked(AS_USER + ps).stdout)] == [parent, *workers]
+
+        busy = cluster.run(1, ["readlink", "/proc/self/ns/pid"]).stdout
+        second = [2, "--spread", "worker", "--nodes", "node[1-2]"]  # of equals, the starting node comes last
+        eventually(lambda: cluster.run(second, master(CROWD.format(1))).stdout != busy)
+
+
+def cluster_with(folder, setting):
+    (folder / "settings").write_text(f'spread = "{setting}"')
+    return SpreadCluster(nodes=3, up_options=["--config", folder / "settings"])
+
+
+def test_root_can_forbid_it(folder):
+    with cluster_with(folder, "off") as cluster:
+        assert "`spread`" in cluster.job(master("wait(start(''))"), nodes="node1").stderr
+    assert places(folder) == ["home"]
+
+
+def test_root_can_confine_users_to_their_slurm_jobs(folder):
+    notes = Path("/run/keyspan-slurm")
+    subprocess.run(["mount", "-t", "tmpfs", "none", "/run"], check=True)  # in the tests' own namespace
+    try:
+        with cluster_with(folder, "slurm") as cluster:
+            run_checked([BIN / "keyspan", "space", "create", "--dir", cluster.directory, "slurm:5", "--owner", 4321])
+            program = AS_USER + master("wait(start(''))")
+            assert "Slurm job" in cluster.job(program, "--space", "slurm:5", nodes="node1").stderr
+            notes.mkdir()
+            (notes / "5@node1").write_text("slurm:5 5@node1\n")
+            assert "Slurm job" in cluster.job(program, nodes="node1").stderr
+            assert cluster.job(program, "--space", "slurm:5", nodes="node1").stderr == ""
+    finally:
+        subprocess.run(["umount", "--lazy", "/run"], check=True)
+    assert places(folder) == ["home", "home", "away"]

@@ -1,0 +1,95 @@
+"""A suite for one machine gives the kernel's image across four nodes, through faults."""
+
+import collections
+import os
+import signal
+from pathlib import Path
+
+import pytest
+from jobs import SpreadCluster, master
+from localcluster import BIN, BareKernel, eventually
+
+WORKERS = 8
+
+
+def suite(folder, name="migrate"):
+    """Its command, and the kernel's image."""
+    program = [BIN.parent / "tests/spread" / name, WORKERS, 100]
+    (folder / "worker").unlink()
+    (folder / "worker").symlink_to(program[0])
+    with BareKernel() as kernel:
+        return program, kernel.run(0, program).stdout.splitlines()[-1]
+
+
+def held_job(cluster, folder):
+    """Returns once every worker is in the middle of a shot."""
+    program, image = suite(folder)
+    (folder / "hold").touch()
+    job = cluster.start_job(program, "--per-node", 2)
+    assert [job.stdout.readline() for _ in range(2 * WORKERS)].count("holding\n") == WORKERS
+    return job, image
+
+
+def state_of(cluster, name):
+    return next(node for node in cluster.ask_agent(0, "status")["nodes"] if node["name"] == name)
+
+
+def living_in(folder):
+    """The processes of this machine that have it as their current one."""
+    found = []
+    for process in Path("/proc").glob("[0-9]*"):
+        try:
+            if (process / "cwd").readlink() == folder and int(process.name) != os.getpid():
+                found.append(int(process.name))
+        except OSError:
+            pass
+    return found
+
+
+@pytest.mark.parametrize("name", ["migrate", "migrate-static"])
+def test_the_image_is_the_kernels(cluster, folder, name):
+    program, image = suite(folder, name)
+    done = cluster.job(program, "--per-node", 2, nodes=None)
+    *workers, last = done.stdout.splitlines()
+    assert (last, done.stderr) == (image, "")
+    assert list(collections.Counter(line.split()[-1] for line in workers).values()) == [2] * 4
+
+
+@pytest.mark.parametrize("fault", ["crash", "cut"])
+def test_a_lost_nodes_workers_look_killed_once_it_is_expelled(folder, fault):
+    with SpreadCluster(nodes=4) as cluster:
+        job, image = held_job(cluster, folder)
+        before = state_of(cluster, "node3")["incarnation"]
+        cluster.drill(fault, 3)
+        assert job.stdout.readline() == "died 9\n"
+        assert state_of(cluster, "node3")["incarnation"] != before
+        (folder / "hold").unlink()
+        assert job.stdout.read().splitlines() == ["died 9", image]
+        assert job.wait(120) == 0
+
+
+FAMILIES = master("""
+    for _ in range(3): start_ready("os.fork() and ready() or signal(SIGTERM, SIG_IGN); os.setsid(); pause()")
+    say("up"); pause()
+""")
+
+
+def test_no_worker_outlives_the_node_that_started_it(folder):
+    with SpreadCluster(nodes=4) as cluster:
+        others = living_in(folder)
+        assert cluster.start_job(FAMILIES, "--nodes", "node[1-3]").stdout.readline() == "up\n"
+        cluster.drill("crash", 0)
+        eventually(lambda: set(living_in(folder)) <= set(others))
+
+
+def test_no_worker_outlives_its_job(cluster, folder):
+    """As a scheduler ends one: it kills what it has on its own machine."""
+    assert cluster.start_job(FAMILIES, "--nodes", "node[1-3]").stdout.readline() == "up\n"
+    assert len([each for each in cluster.processes() if each["node"] != "node0"]) == 6
+    home = cluster.run(0, ["readlink", "/proc/self/ns/pid"]).stdout.strip()
+    for pid in [pid for pid in living_in(folder) if os.readlink(f"/proc/{pid}/ns/pid") == home]:
+        try:
+            os.kill(pid, signal.SIGKILL)
+        except ProcessLookupError:
+            pass
+    eventually(lambda: cluster.processes() == [])
