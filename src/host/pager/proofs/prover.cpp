@@ -56,13 +56,13 @@ void Prover::prove(const pages::Fault& fault, Space& space, pid_t host, uid_t us
   thread.last_miss = wiring_.now();
 
   const std::optional<SleepingThread> start = thread.registers.read_fully(address);
-  if (!start) return done_(fault, {});
+  if (!start) return done_(fault, Prospect());
   if (start->in_call != 0) return done_(fault, rest_of_read(*start, space, address));
   const std::optional<uint64_t> budget = thread.pace.on_miss(start->rip, address);
   const bool is_stalled =
       std::ranges::any_of(jobs_, [&](const auto& job) { return job->fault.thread == fault.thread; });
   if (!budget || is_stalled || std::ranges::count(jobs_, user, &Job::user) >= kMostJobsOfAUser)
-    return done_(fault, {});
+    return done_(fault, Prospect());
 
   if (thread.ahead == nullptr) thread.ahead = std::make_unique<x86::ahead::LookAhead>();
   const std::shared_ptr<Job> job(new Job{fault, user, wiring_.now() + kPatience, *start,
@@ -74,7 +74,7 @@ void Prover::prove(const pages::Fault& fault, Space& space, pid_t host, uid_t us
     }
     job->done = true;
   });
-  began ? jobs_.push_back(job) : done_(fault, {});
+  began ? jobs_.push_back(job) : done_(fault, Prospect());
 }
 
 void Prover::cancel(uint32_t thread) {
