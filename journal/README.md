@@ -48,6 +48,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [Creation allowances](decisions/creation-allowances.md)
 - [Key spaces](decisions/key-spaces.md)
 - [Limits and memory for each key space](decisions/space-limits.md)
+- [Snapshots of a key space](decisions/snapshots.md)
 - [How a thread sleeps in a call](decisions/sleeping-in-a-call.md)
 - [Letting the kernel hold each caller](decisions/held-calls.md)
 - [A threaded program's `semop` slept on after a brief stop](bugs/brief-stop-gives-no-eintr.md)

@@ -28,6 +28,7 @@ std::vector<Scenario> page_scenarios();
 std::vector<Scenario> page_hop_scenarios();
 std::vector<Scenario> semaphore_scenarios();
 std::vector<Scenario> sleeper_scenarios();
+std::vector<Scenario> space_scenarios();
 std::vector<Scenario> sweep_scenarios();
 std::vector<Scenario> working_set_scenarios();
 

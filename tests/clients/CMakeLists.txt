@@ -79,6 +79,7 @@ client(plugin plugin_host.c SHARED DEFINE PLUGIN)
 client(plugin-host plugin_host.c STATIC)
 
 client(sharer sharer.c)
+client(relay relay.c)
 
 client(other-libc other_libc.c STATIC)
 foreach(level O0 O2 Os)

@@ -26,6 +26,7 @@ bool valid(const Command& command) {
           },
           [](const HandBack& c) { return valid(c.extent) && valid(c.data, c.changed); },
           [](const Clear& c) { return c.range.first <= kMaxPages && c.range.count <= kMaxPages; },
+          [](const SnapshotOrder& c) { return valid(c.copy.extent) && c.copy.data.well_formed(); },
           [](const auto&) { return true; },
       },
       command);

@@ -60,9 +60,10 @@ struct Report {
   std::vector<PageRange> recovered;  // of those that a writer lost; in no order, and never cut short
   uint64_t later_losses = 0;         // pages that a Recover has spared
   Bytes saved_copy;                  // see ReadSaved
+  std::map<ShardId, Bytes> answers;  // to a SnapshotOrder
 
   KS_FIELDS(saved_pages, resident_pages, lost_pages, lost, hot, lost_shards, silent_shards, cleared_shards,
-            lost_of, rebirths, found, recovered, later_losses, saved_copy)
+            lost_of, rebirths, found, recovered, later_losses, saved_copy, answers)
 };
 
 // Adds `part` to `whole`, puts the lists in order, joins neighbouring ranges and cuts the lists short.

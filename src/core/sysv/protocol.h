@@ -11,6 +11,7 @@
 #include "sysv/call.h"
 #include "sysv/keyspaces/space_protocol.h"
 #include "sysv/listing/listing.h"
+#include "sysv/snapshots/snapshot_protocol.h"
 
 namespace keyspan::sysv {
 
@@ -220,8 +221,9 @@ struct Ping {
   KS_FIELDS(call)
 };
 
-using Command = std::variant<Invoke, Update, EndUndo, Admit, Survey, Inspect, AttachNews, Freed, Answer, Ping,
-                             Swept, AskRemoved, Reminder, Configure, Configured, Borrow, Lend, Delivered>;
+using Command =
+    std::variant<Invoke, Update, EndUndo, Admit, Survey, Inspect, AttachNews, Freed, Answer, Ping, Swept,
+                 AskRemoved, Reminder, Configure, Configured, Borrow, Lend, Delivered, Copy, ReadCopy, Adopt>;
 
 // ---- Notices ----
 

@@ -93,6 +93,7 @@ bool Agent::poll() {
   if (now >= check_leaving_at_) check_leaving(now);
   if (now >= leave_at_) loop_.stop();
   broadcast_.tick();
+  if (snapshots_) snapshots_->tick();
   orphans_.poll(now);
   memory_watch_.poll(now);
   debris_.free_a_piece();
@@ -105,7 +106,7 @@ Time Agent::prepare_to_sleep() {
   if (incarnation_is_over_ || !debris_.empty()) return Time::min();
   return std::min({node_.next_deadline(), transport_.next_deadline(), broadcast_.next_deadline(),
                    orphans_.next_deadline(), council_names_.next_deadline(), check_leaving_at_, leave_at_,
-                   join_by_, serve_at_});
+                   join_by_, serve_at_, snapshots_ ? snapshots_->next_deadline() : kNever});
 }
 
 void Agent::announce_founding() {
@@ -147,6 +148,7 @@ void Agent::try_to_serve() {
 void Agent::serve(PidRange pids) {
   const Settings& settings = node_.map().settings;
   key_spaces_ = std::make_unique<KeySpaces>(node_, *space_watch_, run_dir_);
+  snapshots_ = std::make_unique<SnapshotServer>(loop_, node_, *key_spaces_, broadcast_, run_dir_);
   warden::Hooks hooks{
       .on_freeze =
           [this](bool frozen) {
@@ -216,6 +218,7 @@ void Agent::stop_serving() {
   server_.reset();
   devices_.reset();
   listings_.reset();
+  snapshots_.reset();
   key_spaces_.reset();
   warden_.reset();
 }
@@ -365,6 +368,9 @@ void Agent::on_programs_gone(const std::string& why) {
   spdlog::warn("this node's programs are gone: {}", why);
   killing_ = programs_gone_ = true;
   spreader_->on_programs_killed();
+  // Saved spaces stay still until every node has killed its programs; check_leaving then ends the
+  // incarnation.
+  if (shutdown_.has_begun() && snapshots_->has_copies()) return;
   const Member* self = node_.map().find(node_.id());
   const bool may_save = hands_over() && self != nullptr && self->incarnation != kNoIncarnation;
   if (!may_save || !(ending_ || draining_)) {

@@ -18,6 +18,7 @@
 #include "agent/remote_kill.h"
 #include "agent/remote_wake.h"
 #include "agent/shutdown.h"
+#include "agent/snapshot_server.h"
 #include "agent/space_watch.h"
 #include "base/debris.h"
 #include "devices/translator.h"
@@ -76,6 +77,7 @@ class Agent final : public os::Task, node::Host {
   Shutdown& shutdown() { return shutdown_; }
   KeySpaces& key_spaces();  // throws unless it is serving
   Diagnosis& diagnosis() { return diagnosis_; }
+  SnapshotServer* snapshots() { return snapshots_.get(); }  // whenever there is a server
   programs::Server* server() { return server_.get(); }
   profile::Profiler* profiler() { return profiler_.get(); }  // whenever there is a server
   Spreader* spreader() { return spreader_.get(); }           // likewise
@@ -133,6 +135,7 @@ class Agent final : public os::Task, node::Host {
 
   std::optional<SpaceWatch> space_watch_;  // for as long as the node has a Caller
   std::unique_ptr<KeySpaces> key_spaces_;
+  std::unique_ptr<SnapshotServer> snapshots_;
   std::unique_ptr<devices::Translator> devices_;
   std::unique_ptr<listings::Folder> listings_;
   std::unique_ptr<programs::Server> server_;

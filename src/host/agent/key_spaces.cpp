@@ -44,7 +44,7 @@ std::string explain(const sysv::SpaceCall& call, const sysv::Result& result) {
       return fmt::format("{} {}, and a name with a colon needs root's `keyspan space create`",
                          warden::kNoSuchSpace, name);
     case EACCES:
-      if (call.name == sysv::kDefaultSpaceName) return "only root may change the default space";
+      if (call.name == sysv::kDefaultSpaceName) return "only root may change or save the default space";
       return fmt::format("the space {} is another user's{}", name,
                          call.verb == Verb::Enter ? ", who can let you in with `keyspan space allow`" : "");
     case EEXIST:

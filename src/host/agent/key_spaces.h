@@ -40,14 +40,14 @@ class KeySpaces final : sysv::Waiter {
   // Of every space that the listing has objects of, and that has not been removed.
   void name(const sysv::Listing& listing, std::function<void(const Names&)> done);
 
- private:
   using Done = std::function<void(const sysv::Result&)>;
+  void ask(sysv::Credentials who, sysv::SpaceCall call, Done done);
 
+ private:
   struct Use;
 
   std::shared_ptr<Use> count_entry(sysv::KeySpaceId space, const std::string& name);
   void leave(const Use& use);
-  void ask(sysv::Credentials who, sysv::SpaceCall call, Done done);
   void list(const sysv::Credentials& who, bool only_quotas, const admin::Server::Reply& reply);
 
   void on_result(sysv::CallId call, sysv::Result result) override { open_.extract(call).mapped()(result); }

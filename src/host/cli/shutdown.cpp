@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "cli/commands.h"
+#include "cli/snapshot.h"
 #include "cli/target.h"
 
 namespace keyspan::cli {
@@ -14,8 +15,13 @@ using namespace std::chrono_literals;
 
 constexpr auto kPatience = 60s;
 
-void shut_down(const Target& target) {
+void shut_down(const Target& target, const std::optional<std::string>& folder) {
   const std::filesystem::path agent = target.run_dir();
+  std::optional<SnapshotLink> keeps_still;
+  if (folder) {
+    ask_agent(agent, {{"command", "status"}});  // which only root may
+    keeps_still = save_cluster(agent, *folder);
+  }
   const Json outcome = ask_agent(agent, {{"command", "shutdown"}}, kPatience);
   while (try_status(agent, kPatience)) std::this_thread::sleep_for(100ms);
   const int stopped = outcome.at("stopped");
@@ -40,7 +46,10 @@ void add_shutdown(CLI::App& keyspan) {
   CLI::App* command = keyspan.add_subcommand(
       "shutdown", "Stop every node of the cluster, which kills all programs and ends all objects");
   target->add_options(*command);
-  command->callback([target] { shut_down(*target); });
+  auto folder = std::make_shared<std::optional<std::string>>();
+  command->add_option("--save", *folder, "First save every key space there; if that fails, nothing stops")
+      ->type_name("FOLDER");
+  command->callback([target, folder] { shut_down(*target, *folder); });
 }
 
 }  // namespace keyspan::cli

@@ -8,6 +8,7 @@
 
 #include "cli/commands.h"
 #include "cli/memory.h"
+#include "cli/snapshot.h"
 #include "cli/table.h"
 #include "cli/target.h"
 #include "sysv/keyspaces/space_settings.h"
@@ -242,6 +243,9 @@ void add_space(CLI::App& keyspan) {
       ->add_option("--holder", options->holder, "For root: whose hold ends");
   add("remove", "Remove a space and every object in it", remove)
       ->add_flag("--if-exists", options->if_exists, "Succeed if there is no such space");
+  const std::shared_ptr<const Target> target(options, &options->target);
+  add_snapshot(*space, target);
+  add_restore(*space, target);
 }
 
 }  // namespace keyspan::cli

@@ -7,6 +7,7 @@
 #include "base/codec.h"
 #include "base/probe.h"
 #include "pages/directory/extent_record.h"
+#include "pages/directory/page_snapshots.h"
 #include "pages/hot/heat.h"
 
 namespace keyspan::pages {
@@ -24,6 +25,7 @@ class Directory final : public Machine {
     if (is_retired(from)) return;
     std::optional<Command> command = decode_command(bytes);
     if (command) std::visit([&](auto& known) { run(from, std::move(known), step); }, *command);
+    if (!snapshots_.empty()) follow_snapshots(step);
     if (checks_every_step) check_invariants();
   }
 
@@ -31,11 +33,15 @@ class Directory final : public Machine {
     state_.suspects.erase(origin);
     if (standing == Standing::Expelled) expel(origin, step);
     if (standing == Standing::Suspected) suspect(origin, step);
+    if (!snapshots_.empty()) {
+      snapshots_.set_standing(origin, standing, step);
+      follow_snapshots(step);
+    }
     if (checks_every_step) check_invariants();
   }
 
-  void encode_state(Encoder& out) const override { out(state_); }
-  void decode_state(Decoder& in) override { in(state_); }
+  void encode_state(Encoder& out) const override { out(state_, snapshots_); }
+  void decode_state(Decoder& in) override { in(state_, snapshots_); }
 
  private:
   using Extents = std::map<ExtentId, ExtentRecord>;
@@ -73,6 +79,7 @@ class Directory final : public Machine {
 
   // Ends a change to a record, and returns the one after it.
   Extents::iterator advance(Extents::iterator extent, Step& step) {
+    extent->second.set_still(snapshots_.holds(extent->second));
     extent->second.advance(context_of(extent->first, step));
     extent->second.charge(step, extent->second.blank());
     if (!extent->second.blank()) return std::next(extent);
@@ -237,6 +244,31 @@ class Directory final : public Machine {
     step.notify(from, encode_notice(std::move(findings)));
   }
 
+  void follow_snapshots(Step& step) {
+    snapshots_.advance(state_.extents, step);
+    for (auto extent = state_.extents.begin(); extent != state_.extents.end();)
+      extent = extent->second.is_still() == snapshots_.holds(extent->second) ? std::next(extent)
+                                                                             : advance(extent, step);
+  }
+
+  void run(const Origin& from, const SnapshotOrder& order, Step& step) {
+    if (order.step == SnapshotOrder::Step::Insert) {
+      snapshots_.answer(from, order.token, {step.admits(order.account)}, step);
+      if (!step.admits(order.account)) return;
+      const auto extent = state_.extents.try_emplace(order.copy.extent).first;
+      extent->second.restore(order.account, order.copy.data);
+      advance(extent, step);
+      return;
+    }
+    snapshots_.run(
+        from, order, [&](const SegmentInfo& segment) { return went_with_shard(segment.id, segment.born); },
+        step);
+    for (auto& [id, record] : state_.extents) {
+      if (snapshots_.awaits(record)) record.recall_writes(context_of(id, step));
+    }
+    follow_snapshots(step);
+  }
+
   void run(const Origin& from, const ReadSaved& read, Step& step) {
     Findings findings{read.token};
     const auto extent = state_.extents.find(ExtentId::of(read.segment, read.page));
@@ -312,6 +344,7 @@ class Directory final : public Machine {
 
   const ShardId shard_;
   State state_;
+  PageSnapshots snapshots_{shard_};
 };
 
 }  // namespace

@@ -137,6 +137,20 @@ class Caller final : public ShardClient {
   void inspect_in_parts(const Scope& scope, std::function<void(const Listing&)> take,
                         std::function<void()> done);
 
+  // Puts a command that is answered with Done to one object shard, or to all. A lost one gives no answer.
+  template <class Order>
+  void ask(Order order, std::optional<ShardId> shard, std::function<void(const std::vector<Done>&)> done) {
+    order.call = ++last_id_;
+    gatherer_.gather(last_id_, std::move(order),
+                     shard ? absl::btree_set<ShardId>{*shard} : gatherer_.all_shards(),
+                     [done = std::move(done)](std::vector<Notice::Body> bodies) {
+                       std::vector<Done> answers;
+                       answers.reserve(bodies.size());
+                       for (Notice::Body& body : bodies) answers.push_back(std::get<Done>(std::move(body)));
+                       done(answers);
+                     });
+  }
+
   void on_notice(ShardId shard, const Bytes& notice) override;
   void on_preview(ShardId shard, const Bytes& notice) override { on_notice(shard, notice); }
   void on_shard_lost(ShardId shard) override;

@@ -47,6 +47,24 @@ int64_t DeviceNumbers::resolve(const FileSystem& asked) {
   return number | (torn || doubted_.contains(number) ? kDoubtful : 0);
 }
 
+void DeviceNumbers::save_to(std::vector<snapshot::Record>& records) const {
+  std::map<uint32_t, std::vector<uint64_t>> names;
+  for (const auto& [name, number] : numbers_) {
+    if (!doubted_.contains(number)) names[number].push_back(name);
+  }
+  for (auto& [number, own] : names) records.emplace_back(snapshot::Device{number, std::move(own)});
+}
+
+void DeviceNumbers::restore(const snapshot::Device& saved) {
+  if (given_.contains(saved.number) ||
+      numbers_.size() + traits_.size() + saved.names.size() > kMaxNames / 2 ||
+      std::ranges::any_of(saved.names, [&](uint64_t name) { return numbers_.contains(name); }))
+    return;
+  for (const uint64_t name : saved.names) numbers_[name] = saved.number;
+  given_.insert(saved.number);
+  ++uses_[static_cast<uint8_t>(saved.number)];
+}
+
 // The search starts from the name, so that a file system is likely to keep its number when the cluster
 // restarts.
 uint32_t DeviceNumbers::choose(const FileSystem& asked) {
@@ -58,7 +76,10 @@ uint32_t DeviceNumbers::choose(const FileSystem& asked) {
          ++bits) {
       if (uses(bits) < uses(best)) best = bits;
     }
-    number = makedev(kClusterMajor, uses(best) << 8 | best);
+    uint32_t high = uses(best);
+    do {
+      number = makedev(kClusterMajor, high++ << 8 | best);
+    } while (given_.contains(number));  // by a restore
   }
   given_.insert(number);
   ++uses_[static_cast<uint8_t>(number)];

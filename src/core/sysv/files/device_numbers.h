@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 
 #include "sysv/call.h"
+#include "sysv/snapshots/records.h"
 
 namespace keyspan::sysv {
 
@@ -24,6 +25,10 @@ class DeviceNumbers {
   explicit DeviceNumbers(bool has_forgotten = false) : has_forgotten_(has_forgotten) {}
 
   int64_t resolve(const FileSystem& asked);
+
+  // A number or a name that has been given since the cluster started stays as it is.
+  void save_to(std::vector<snapshot::Record>& records) const;
+  void restore(const snapshot::Device& saved);
 
   KS_FIELDS(has_forgotten_, numbers_, traits_, given_, doubted_, uses_)
 

@@ -77,6 +77,38 @@ int FileKeys::resolve(NodeId from, const Sighting& sighting) {
   return bits;
 }
 
+void FileKeys::save_to(std::vector<snapshot::Record>& records) const {
+  for (const auto& [bits, alike] : files_) {
+    for (const File& file : alike) {
+      const Sighting& first = file.first;
+      snapshot::File saved{file.bits,  first.inode,   first.number, static_cast<uint32_t>(first.reach),
+                           first.born, first.changed, first.leaf,   file.roamed,
+                           {},         file.names};
+      for (const auto& [node, view] : file.views) saved.views.push_back({node, view.device, view.born});
+      records.emplace_back(std::move(saved));
+    }
+  }
+}
+
+void FileKeys::restore(const snapshot::File& saved) {
+  if (count_ == kMaxFiles || saved.views.size() > kMaxViews || saved.names.size() > kMaxNames) return;
+  std::vector<File>& alike = files_[static_cast<uint16_t>(saved.inode)];
+  const auto clashes = [&](const File& file) {
+    const bool same_inode = file.first.inode == saved.inode;
+    return file.first.number == saved.number ? same_inode : file.bits == saved.bits;
+  };
+  if (std::ranges::any_of(alike, clashes)) return;
+  File& file = alike.emplace_back(File{.bits = saved.bits, .roamed = saved.roamed, .names = saved.names});
+  file.first = {.inode = saved.inode,
+                .number = saved.number,
+                .reach = static_cast<Reach>(saved.reach),
+                .born = saved.born,
+                .changed = saved.changed,
+                .leaf = saved.leaf};
+  for (const auto& [node, device, born] : saved.views) file.views[node] = {device, born};
+  ++count_;
+}
+
 // Two inode numbers of one file system share a key in Linux too. So do some of over 256 file systems.
 uint8_t FileKeys::choose_bits(const std::vector<File>& alike, const Sighting& sighting) {
   std::bitset<256> taken;

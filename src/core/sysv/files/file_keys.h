@@ -6,6 +6,7 @@
 
 #include "model/ids.h"
 #include "sysv/files/sighting.h"
+#include "sysv/snapshots/records.h"
 
 namespace keyspan::sysv {
 
@@ -23,6 +24,10 @@ class FileKeys {
   // The 8 bits; -ENOTUNIQ if it cannot tell whether it knows the file; -ENOSPC if it would have to remember
   // the file, and cannot. A sighting without a path leaves no record.
   int resolve(NodeId from, const Sighting& sighting);
+
+  // A file that has been given a key since the cluster started keeps that one.
+  void save_to(std::vector<snapshot::Record>& records) const;
+  void restore(const snapshot::File& saved);
 
   KS_FIELDS(files_, count_)
 

@@ -26,6 +26,14 @@ int64_t Memos::resolve(KeySpaceId space, const Memo& memo) {
   return static_cast<int64_t>(entry.value);
 }
 
+void Memos::save_to(std::vector<snapshot::Record>& records, KeySpaceId space) const {
+  for (const Entries* entries : {&lasting_, &older_, &recent_}) {
+    for (auto at = entries->lower_bound({space, 0}); at != entries->end() && at->first.first == space; ++at)
+      records.emplace_back(
+          snapshot::Memo{at->first.second, at->second.value, at->second.author, entries != &lasting_});
+  }
+}
+
 void Memos::forget(const SpaceRange& spaces) {
   for (Entries* entries : {&lasting_, &recent_, &older_})
     entries->erase(entries->lower_bound({spaces.first, 0}), entries->upper_bound({spaces.last, UINT64_MAX}));

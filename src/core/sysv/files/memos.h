@@ -4,6 +4,7 @@
 
 #include "sysv/files/memo.h"
 #include "sysv/keyspaces/space.h"
+#include "sysv/snapshots/records.h"
 
 namespace keyspan::sysv {
 
@@ -17,6 +18,7 @@ class Memos {
   int64_t resolve(KeySpaceId space, const Memo& memo);
 
   void forget(const SpaceRange& spaces);
+  void save_to(std::vector<snapshot::Record>& records, KeySpaceId space) const;
 
   KS_FIELDS(lasting_, recent_, older_)
 

@@ -146,6 +146,41 @@ class ObjectTable {
     if (Entry* entry = find(news.segment, false)) entry->object.hear(from, news, context);
   }
 
+  // These four are for ShardSnapshots. `adopt` gives the id, or -errno.
+  void visit(KeySpaceId space, absl::FunctionRef<void(const Object&)> look) const {
+    for (const auto& [id, entry] : entries_) {
+      if (entry.object.header.space == space) look(entry.object);
+    }
+  }
+
+  int32_t adopt(Object object, bool may_renumber, const StepContext& context) {
+    Header& header = object.header;
+    Registry& registry = *registry_of(header.space);
+    if (registry.id_of(header.key)) return -EEXIST;
+    if (!slots_.claim(header.id, header.space))
+      header.id = may_renumber ? slots_.take(header.space).value_or(-ENOSPC) : -EADDRINUSE;
+    if (header.id < 0) return header.id;
+    registry.add(header, slots_.slot(header.id), cost_of(Object::kKind, object.size(), header.mode));
+    Entry& entry = entries_[header.id];
+    entry.object = std::move(object);
+    entry.charge(context);
+    return entry.object.header.id;
+  }
+
+  void amend(int32_t id, const StepContext& context, absl::FunctionRef<void(Object&)> change) {
+    if (Entry* entry = find(id, false)) {
+      change(entry->object);
+      entry->charge(context);
+    }
+  }
+
+  void discard(int32_t id, const StepContext& context) {
+    if (Entry* entry = find(id, false)) {
+      administer(*entry, {Object::kKind, id, IPC_RMID}, {.cap_sys_admin = true}, context);
+      drain(*entry, context);
+    }
+  }
+
   // The space's limits have changed, so nothing is created without the quota server's word.
   void recall_quota(KeySpaceId space) { registry_of(space)->recall_quota(); }
 
@@ -209,7 +244,8 @@ class ObjectTable {
               return std::pair(&object.header, object.size());
             },
             [this, &context](Header header, const Call& call) {
-              const std::optional<int32_t> id = slots_.take(header.space);
+              const std::optional<int32_t> id =
+                  slots_.take(header.space, context.step.wall.time_since_epoch() / 1us);
               if (!id) return -ENOSPC;
               header.id = *id;
               Entry& entry = entries_[header.id];

@@ -152,14 +152,16 @@ int32_t Registry::create(const Call& call, const Objects& objects, const StepCon
   const uint32_t mode = get.flags & (get.kind == Kind::Segment ? kAccessBits | kNamedSemaphore : kAccessBits);
   const int32_t id = objects.create(
       {get.key, 0, who.uid, who.gid, who.uid, who.gid, mode, context.now(), 0, who.space}, call);
-  if (id < 0) return id;
-  slots_.insert(objects.slot(id));
-  if (get.key != IPC_PRIVATE) keys_[get.key] = id;
-  const Usage cost = cost_of(get);
+  if (id >= 0) add({get.key, id}, objects.slot(id), cost_of(get));
+  return id;
+}
+
+void Registry::add(const Header& header, uint32_t slot, const Usage& cost) {
+  slots_.insert(slot);
+  if (header.key != IPC_PRIVATE) keys_[header.key] = header.id;
   usage_ = usage_ + cost;
   made_ = {made_.objects + cost.objects, made_.units + cost.units};
   ++version_;
-  return id;
 }
 
 std::vector<Call> Registry::close(Ticket creation) {

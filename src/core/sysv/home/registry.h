@@ -38,6 +38,8 @@ class Registry {
   // The space is closed: ends the calls that wait here.
   void dismiss_rivals(const StepContext& context) const;
 
+  // Enters an object that has its id.
+  void add(const Header& header, uint32_t slot, const Usage& cost);
   void free_key(int32_t key) { keys_.erase(key); }
   void free_slot(uint32_t slot, const Usage& cost);
 

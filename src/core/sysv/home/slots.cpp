@@ -29,16 +29,43 @@ Slots::Slots(const Birth& birth) : shard_(birth.shard), shard_count_(birth.setti
 }
 
 // A quarter is kept for the default space.
-std::optional<int32_t> Slots::take(KeySpaceId space) {
-  const bool named = space != kDefaultSpace;
-  if (ids_.size() == kCapacity || (named && taken_by_named_ == kCapacity / 4 * 3)) return std::nullopt;
-  int32_t id = next_id();
-  while (slots_.contains(id)) id = next_id();
+bool Slots::is_full(KeySpaceId space) const {
+  return ids_.size() == kCapacity || (space != kDefaultSpace && taken_by_named_ == kCapacity / 4 * 3);
+}
+
+std::optional<int32_t> Slots::take(KeySpaceId space, uint64_t chance) {
+  if (is_full(space)) return std::nullopt;
+  if (space != kDefaultSpace && !shift_) shift_ = chance % kSeriesLength;
+  int32_t id = next_id(space);
+  while (slots_.contains(id)) id = next_id(space);
+  occupy(id, space);
+  return id;
+}
+
+bool Slots::is_id(int32_t number) {
+  return number >= kLowestId || static_cast<uint32_t>(number) < kSlotCount;
+}
+
+// Once it is removed it must not come back soon, so a series that was about to reach it goes on behind it.
+bool Slots::claim(int32_t id, KeySpaceId space) {
+  if (is_full(space) || slots_.contains(id) || !is_id(id)) return false;
+  occupy(id, space);
+  const uint32_t sequence = id >> kSlotBits;
+  const uint64_t step = sequence == 0 ? 0 : sequence - kLowestSequence;
+  Series& series = series_[slot_of(id)];
+  const auto distance_from = [&](uint64_t start) {
+    return (step + kSeriesLength - start % kSeriesLength) % kSeriesLength;
+  };
+  const uint64_t ahead = distance_from(offset_ + shift_of(space) + series.used);
+  if (ahead < kSeriesLength / 2) series.used += ahead + 1;
+  return true;
+}
+
+void Slots::occupy(int32_t id, KeySpaceId space) {
   const uint32_t slot = ids_.contains(slot_of(id)) ? take_spare() : slot_of(id);
   slots_[id] = slot;
   ids_[slot] = id;
-  taken_by_named_ += named ? 1 : 0;
-  return id;
+  taken_by_named_ += space != kDefaultSpace ? 1 : 0;
 }
 
 void Slots::give_back(int32_t id, KeySpaceId space) {
@@ -55,7 +82,7 @@ std::optional<int32_t> Slots::occupant(int32_t slot_or_id) const {
 }
 
 // Of the series that have rested, the first whose slot is free keeps a walk over the slots short.
-int32_t Slots::next_id() {
+int32_t Slots::next_id(KeySpaceId space) {
   const auto drawbacks = [this](uint32_t slot) {
     const auto begun = series_.find(slot);
     return std::pair(std::max(issued_, begun == series_.end() ? 0 : begun->second.rests_until),
@@ -66,7 +93,7 @@ int32_t Slots::next_id() {
       std::ranges::min(std::views::iota(0U, kSeriesCount) | std::views::transform(in_turn), {}, drawbacks);
 
   Series& series = series_[slot];
-  const uint64_t step = offset_ + series.used;
+  const uint64_t step = offset_ + shift_of(space) + series.used;
   const uint64_t sequence = step == 0 ? 0 : kLowestSequence + step % kSeriesLength;
   ++issued_;
   if (++series.used % kSeriesLength == 0) series.rests_until = issued_ + (kSeriesCount - 1) * kSeriesLength;

@@ -22,8 +22,14 @@ class Slots {
 
   explicit Slots(const Birth& birth);
 
-  // Returns an id, unless the shard is full.
-  std::optional<int32_t> take(KeySpaceId space);
+  // Returns an id, unless the shard is full. The first `chance` for a named space shifts the ids of all such.
+  // So those in a snapshot are unlikely to be taken in another cluster, or after a restart.
+  std::optional<int32_t> take(KeySpaceId space, uint64_t chance = 0);
+
+  // For a restored object. False if the id is taken or the shard is full.
+  bool claim(int32_t id, KeySpaceId space);
+  static bool is_id(int32_t number);
+
   void give_back(int32_t id, KeySpaceId space);
 
   uint32_t slot(int32_t id) const { return slots_.at(id); }
@@ -31,7 +37,7 @@ class Slots {
   // The id that a *_STAT command means, which like Linux's takes an id for a slot too.
   std::optional<int32_t> occupant(int32_t slot_or_id) const;
 
-  KS_FIELDS(series_, slots_, ids_, free_spares_, spares_, taken_by_named_, issued_)
+  KS_FIELDS(series_, slots_, ids_, free_spares_, spares_, taken_by_named_, issued_, shift_)
 
  private:
   struct Series {
@@ -42,7 +48,10 @@ class Slots {
   };
 
   uint32_t nth_slot(uint32_t index) const { return index * shard_count_ + shard_; }
-  int32_t next_id();
+  bool is_full(KeySpaceId space) const;
+  uint64_t shift_of(KeySpaceId space) const { return space == kDefaultSpace ? 0 : shift_.value_or(0); }
+  void occupy(int32_t id, KeySpaceId space);
+  int32_t next_id(KeySpaceId space);
   uint32_t take_spare();
 
   ShardId shard_;
@@ -56,6 +65,7 @@ class Slots {
   uint32_t spares_ = 0;  // that have ever been used
   uint32_t taken_by_named_ = 0;
   uint64_t issued_ = 0;
+  std::optional<uint64_t> shift_;
 };
 
 }  // namespace keyspan::sysv

@@ -11,6 +11,7 @@
 #include "sysv/home/object_table.h"
 #include "sysv/keyspaces/space_directory.h"
 #include "sysv/quota/quota_server.h"
+#include "sysv/snapshots/shard_snapshots.h"
 
 namespace keyspan::sysv {
 namespace {
@@ -67,6 +68,8 @@ class Table final : public Machine {
       std::erase_if(unsure_, [&](const Call& call) { return call.from == origin; });
     }
     spaces_.set_standing(origin, standing, context);
+    snapshots_.set_standing(origin, standing);
+    release_held(context);
     if (standing != Standing::Expelled || step.keeper != origin) assign_jobs(context);
     if (checks_every_step) check_invariants(context);
   }
@@ -75,7 +78,7 @@ class Table final : public Machine {
   void decode_state(Decoder& in) override { in(*this); }
 
   KS_FIELDS(suspects_, closed_, configs_, sets_, queues_, segments_, quota_servers_, segments_made_, spaces_,
-            frees_, reminders_, unsure_, file_keys_, memos_, device_numbers_)
+            frees_, reminders_, unsure_, file_keys_, memos_, device_numbers_, snapshots_)
 
  private:
   template <class Use>
@@ -112,6 +115,7 @@ class Table final : public Machine {
       const int64_t value = closed_.contains(space) ? -EIDRM : memos_.resolve(space, *memo);
       return context.reply(call, value >= 0 && birth_.lost_at != 0 ? value | Memo::kRecordLost : value);
     }
+    if (snapshots_.hold(call)) return;
     if (!reminders_.empty() && std::holds_alternative<Get>(call.request) &&
         call.subject.credentials.space != kDefaultSpace)
       return unsure_.push_back(std::move(call));
@@ -124,6 +128,7 @@ class Table final : public Machine {
   }
 
   void handle(const Origin& from, const Update& update, const StepContext& context) {
+    if (snapshots_.update(from, update, context)) return;
     with_object_table(update.kind, [&](auto& object_table) { object_table.update(from, update, context); });
   }
 
@@ -154,10 +159,10 @@ class Table final : public Machine {
 
   const Limits& limits_for(const Call& call) const { return configs_.limits(call.subject.credentials.space); }
 
-  void configure(const SpaceConfig& config) {
+  void configure(const SpaceConfig& config, const StepContext& context) {
     const Limits before = configs_.limits(config.space);
     if (closed_.contains(config.space) || !configs_.configure(config)) return;
-    if (configs_.limits(config.space) == before) return;
+    if (!snapshots_.configure(config, context) && configs_.limits(config.space) == before) return;
     for (const Kind kind : {Kind::Set, Kind::Queue, Kind::Segment}) {
       with_object_table(kind, [&](auto& object_table) { object_table.recall_quota(config.space); });
       if (birth_.shard == kQuotaServerShard || quota_servers_.contains({config.space, kind}))
@@ -166,8 +171,27 @@ class Table final : public Machine {
   }
 
   void handle(const Origin& from, const Configure& order, const StepContext& context) {
-    configure(order.config);
+    configure(order.config, context);
+    release_held(context);
     context.tell(from, order.call, Done{static_cast<int64_t>(configs_.used(order.config.space))});
+  }
+
+  void release_held(const StepContext& context) {
+    for (Call& call : snapshots_.release()) handle(Origin(call.from), std::move(call), context);
+  }
+
+  void handle(const Origin& from, const Copy& order, const StepContext& context) {
+    if (closed_.contains(order.who.space)) return context.tell(from, order.call, Done{-EIDRM});
+    context.tell(from, order.call, Done{birth_.shard, encode(snapshots_.run(from, order, context))});
+    release_held(context);
+  }
+
+  void handle(const Origin& from, const ReadCopy& read, const StepContext& context) {
+    context.tell(from, read.call, Done{0, snapshots_.read(read)});
+  }
+
+  void handle(const Origin& from, const Adopt& order, const StepContext& context) {
+    context.tell(from, order.call, snapshots_.adopt(order, context));
   }
 
   void handle(const Origin& from, const Configured& result, const StepContext& context) {
@@ -211,6 +235,8 @@ class Table final : public Machine {
     sets_.close(spaces, context);
     queues_.close(spaces, context);
     segments_.close(spaces, context);
+    snapshots_.close(spaces);
+    release_held(context);
     for (const auto& [name, quota_server] : quota_servers_) {
       if (spaces.contains(name.first)) quota_server.dismiss(context);
     }
@@ -229,7 +255,8 @@ class Table final : public Machine {
   void handle(const Origin& from, const Reminder& reminder, const StepContext& context) {
     if (!reminders_.finish(from, Remind::id())) return;
     for (const SpaceRange& spaces : reminder.removed) close(spaces, context);
-    for (const SpaceConfig& config : reminder.configs) configure(config);
+    for (const SpaceConfig& config : reminder.configs) configure(config, context);
+    release_held(context);
     for (Call& call : std::exchange(unsure_, {})) handle(Origin(call.from), std::move(call), context);
   }
 
@@ -241,11 +268,15 @@ class Table final : public Machine {
     frees_.finish(from, freed.segment);
   }
 
+  uint64_t new_storage_id(bool lazy) {
+    return storage_id(birth_.shard, birth_.epoch, ++segments_made_) | (lazy ? kLazySegment : 0);
+  }
+
   Segment make_segment(const Call& call, const StepContext& context) {
     const int flags = std::get<Get>(call.request).flags;
     const bool lazy =
         birth_.settings.pages.strict_saves ? (flags & kAskLazySaves) != 0 : (flags & kAskStrictSaves) == 0;
-    const uint64_t id = storage_id(birth_.shard, birth_.epoch, ++segments_made_) | (lazy ? kLazySegment : 0);
+    const uint64_t id = new_storage_id(lazy);
     const Credentials& creator = call.subject.credentials;
     return Segment({id, size_asked(call), context.step.map_version, creator.uid, creator.space},
                    call.subject.pid);
@@ -270,6 +301,8 @@ class Table final : public Machine {
   Memos memos_;
   DeviceNumbers device_numbers_;
   SpaceDirectory spaces_;
+  ShardSnapshots snapshots_{{sets_, queues_, segments_, memos_, file_keys_, device_numbers_,
+                             std::bind_front(&Table::new_storage_id, this)}};
   KeeperJobs<Free> frees_;  // of destroyed segments' pages
   KeeperJobs<Remind> reminders_;
   std::vector<Call> unsure_;  // look-ups in spaces that the reminder may show to be removed

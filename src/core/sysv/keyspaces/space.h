@@ -73,6 +73,7 @@ struct SpaceCall {
     Restore,  // gives the id of an empty space with the salt of `space`, which is part of restore `number`
     Commit,   // these two end that restore, and give the number of its spaces
     Abort,
+    Describe,  // for one who may manage it: the data is an encoded SpaceRecord
   };
 
   Verb verb = Verb::List;

@@ -26,7 +26,8 @@ bool may_enter(const SpaceRecord& space, const Credentials& who) {
 
 // What can be said of a request about one space without looking at it.
 int request_error(const SpaceCall& request, const Credentials& who) {
-  const bool suits_default = request.verb == Verb::Set || request.verb == Verb::Restore;
+  const bool suits_default =
+      request.verb == Verb::Set || request.verb == Verb::Describe || request.verb == Verb::Restore;
   if (!is_space_name(request.name) || (request.name == kDefaultSpaceName && !suits_default)) return EINVAL;
   if (std::max(request.guests.users.size(), request.guests.groups.size()) > kMaxSpaceGuests) return E2BIG;
   const bool makes = request.verb == Verb::Create || request.verb == Verb::Restore;
@@ -113,6 +114,8 @@ bool SpaceDirectory::run_on(Space& space, const Call& call, const StepContext& c
       begin_change(call, space, std::move(*wanted), false);
   } else if (request.verb == Verb::Enter || request.verb == Verb::Create) {
     grant(call, static_cast<int64_t>(id), context);
+  } else if (request.verb == Verb::Describe) {
+    context.reply(call, 0, encode(space.record));
   } else if (request.verb == Verb::Remove) {
     remove_for(call, id, context);
   } else if (request.verb == Verb::Release) {
@@ -152,12 +155,12 @@ bool SpaceDirectory::create(const Call& call, const StepContext& context) {
   return true;
 }
 
-// Answers with the id of a space that exists.
+// Answers with the id of a space that exists, and its encoded Overrides.
 void SpaceDirectory::grant(const Call& call, int64_t id, const StepContext& context) {
   const auto& request = std::get<SpaceCall>(call.request);
   if (request.verb == Verb::Enter) spaces_.at(id).uses.enter(call.from);
   if (!request.holder.empty()) spaces_.at(id).uses.hold(request.holder, call.from);
-  context.reply(call, id);
+  context.reply(call, id, encode(spaces_.at(id).record.overrides));
 }
 
 void SpaceDirectory::leave(const Origin& node, const SpaceCall& request, const StepContext& context) {

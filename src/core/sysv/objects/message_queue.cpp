@@ -90,6 +90,17 @@ int MessageQueue::reconfigure(const msqid_ds& wanted, const Credentials& who, co
   return 0;
 }
 
+void MessageQueue::visit_messages(absl::FunctionRef<void(int64_t type, const Bytes& text)> visit) const {
+  for (const auto& [ticket, message] : messages_) visit(message.type, message.text);
+}
+
+void MessageQueue::restore(int64_t type, const Bytes& text) {
+  const Ticket message = next_ticket();
+  messages_.emplace_hint(messages_.end(), message, Message{type, Bytes(std::string(text))});
+  free_.insert(type, message);
+  held_ = held_ + Load::of(text);
+}
+
 int64_t MessageQueue::footprint() const {
   return static_cast<int64_t>(held_.bytes + held_.messages * kBytesPerMessage);
 }

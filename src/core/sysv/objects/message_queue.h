@@ -35,6 +35,12 @@ class MessageQueue final : public WaitingRoom {
 
   MessageQueue() = default;
   explicit MessageQueue(uint64_t capacity) : capacity_(capacity) {}
+  explicit MessageQueue(const snapshot::Queue& saved)
+      : capacity_(saved.capacity), sent_{saved.lspid, saved.stime}, received_{saved.lrpid, saved.rtime} {}
+
+  // For snapshots. The first gives offered messages too, and the second requires that nobody sleeps.
+  void visit_messages(absl::FunctionRef<void(int64_t type, const Bytes& text)> visit) const;
+  void restore(int64_t type, const Bytes& text);
 
   uint64_t size() const { return 0; }
   int64_t footprint() const;

@@ -16,6 +16,7 @@ class Segment {
 
   Segment() = default;
   Segment(const SegmentInfo& info, int32_t creator) : status_{.info = info, .cpid = creator} {}
+  explicit Segment(const SegmentStatus& restored) : status_(restored) {}
 
   uint64_t size() const { return status_.info.size; }
   const SegmentInfo& info() const { return status_.info; }

@@ -42,6 +42,7 @@ class SemaphoreSet final : public WaitingRoom {
 
   SemaphoreSet() = default;
   explicit SemaphoreSet(size_t count) : semaphores_(count) {}
+  explicit SemaphoreSet(const snapshot::Set& saved) : semaphores_(saved), otime_(saved.otime) {}
 
   uint64_t size() const { return semaphores_.size(); }
   int64_t footprint() const { return semaphores_.footprint(); }

@@ -56,6 +56,7 @@ class Semaphores {
 
   Semaphores() = default;
   explicit Semaphores(size_t count) : values_(count), pids_(count) {}
+  explicit Semaphores(const snapshot::Set& saved) : values_(saved.values), pids_(saved.pids) {}
 
   size_t size() const { return values_.size(); }
   int32_t value(uint16_t number) const { return values_[number]; }

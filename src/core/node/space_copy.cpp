@@ -1,0 +1,182 @@
+#include "node/space_copy.h"
+
+#include <fmt/format.h>
+
+#include "base/codec.h"
+
+namespace keyspan::node {
+namespace {
+
+using ObjectStep = sysv::Copy::Step;
+using PageStep = pages::SnapshotOrder::Step;
+
+// A hold may wait for a node that is silent, or for a transfer that has pinned one page and needs the next.
+// So it is given up, and the job runs for as long before the next, which may last twice as long.
+constexpr Duration kFirstHold = 800ms;
+constexpr Duration kLongestHold = 13s;
+
+constexpr char kShardIsLost[] =
+    "a shard is lost, and may have held a part of the space; see `keyspan status`";
+
+}  // namespace
+
+SpaceCopy::SpaceCopy(Node& node, const Clock& clock, SnapshotId id, sysv::Credentials who, Options options,
+                     Duration patience, std::function<void(absl::StatusOr<Outcome>)> done)
+    : node_(node),
+      clock_(clock),
+      id_(id),
+      who_(std::move(who)),
+      options_(options),
+      give_up_at_(clock.now() + patience),
+      done_(std::move(done)),
+      longest_hold_(kFirstHold) {
+  begin_attempt();
+}
+
+void SpaceCopy::tick() {
+  if (clock_.now() < next_deadline()) return;
+  if (clock_.now() < give_up_at_) return attempt_ ? retry() : begin_attempt();
+  fail(holder_
+           ? fmt::format("no instant came without a SEM_UNDO lock; process {} held one", *holder_)
+           : "the space's pages could not all be saved in time; see `keyspan status`, and the agents' logs "
+             "for pinned pages");
+}
+
+// Most of what is unsaved is saved before the pause.
+void SpaceCopy::begin_attempt() {
+  attempt_ = std::make_shared<bool>();
+  retry_at_ = kNever;
+  ask_pages(PageStep::Flush, {}, [this](const Answers&) {
+    begin_pause();
+    options_.unlocked ? bar_locks({}) : hold();
+  });
+}
+
+// Those that hold a lock may need others before they give it back, so they stay free to take any.
+void SpaceCopy::bar_locks(std::vector<int32_t> holders) {
+  const bool bars_all = holders.empty();
+  ask_objects(ObjectStep::BarLocks, std::move(holders), [this, bars_all](const Statuses& statuses) {
+    std::set<int32_t> found;
+    for (const auto& [shard, status] : statuses) found.insert(status.holders.begin(), status.holders.end());
+    holder_ = found.empty() ? std::nullopt : std::optional(*found.begin());
+    found.empty() && bars_all ? hold() : bar_locks({found.begin(), found.end()});
+  });
+}
+
+// Pages come first, since their saves can wait for a dying process's last call.
+void SpaceCopy::hold() {
+  ask_pages(PageStep::Hold, {}, [this](const Answers&) {
+    ask_objects(ObjectStep::Hold, {}, [this](const Statuses&) {
+      ask_objects(options_.keeps_still ? ObjectStep::Keep : ObjectStep::Take, {},
+                  std::bind_front(&SpaceCopy::take_pages, this));
+    });
+  });
+}
+
+void SpaceCopy::take_pages(const Statuses& objects) {
+  Outcome outcome;
+  std::vector<SegmentInfo> segments;
+  for (const auto& [shard, status] : objects) {
+    if (status.is_forbidden) return fail("it has objects that you may not read, so only root can save it");
+    if (options_.unlocked && !status.holders.empty()) holder_ = status.holders.front();
+    if (!status.was_held || holder_) return retry();
+    std::ranges::copy(status.segments, std::back_inserter(segments));
+    if (status.pieces != 0) outcome.shares.push_back({shard, status.pieces});
+  }
+  retry_at_ = kNever;  // this step ends the holds by itself
+  ask_pages(options_.keeps_still ? PageStep::Keep : PageStep::Take, segments,
+            [this, outcome](const Answers& answers) mutable {
+              for (const auto& [shard, answer] : answers) {
+                if (!answer.ok) return retry();
+                if (answer.has_lost_pages) return fail("it has lost pages; see `keyspan status`");
+                if (answer.pieces != 0) outcome.shares.push_back({shard, answer.pieces, answer.pages});
+              }
+              end_pause();
+              outcome.pause = pause_;
+              std::exchange(done_, nullptr)(outcome);
+            });
+}
+
+void SpaceCopy::begin_pause() {
+  paused_at_ = clock_.now();
+  retry_at_ = *paused_at_ + longest_hold_;
+}
+
+void SpaceCopy::end_pause() {
+  if (paused_at_) pause_ = std::max(pause_, clock_.now() - *std::exchange(paused_at_, std::nullopt));
+}
+
+void SpaceCopy::end_attempt() {
+  if (!std::exchange(attempt_, nullptr)) return;
+  end_pause();
+  ask_objects(ObjectStep::End, {}, nullptr);
+  ask_pages(PageStep::End, {}, nullptr);
+}
+
+void SpaceCopy::retry() {
+  end_attempt();
+  retry_at_ = clock_.now() + longest_hold_;
+  longest_hold_ = std::min(2 * longest_hold_, kLongestHold);
+}
+
+void SpaceCopy::fail(const std::string& why) {
+  end_attempt();
+  std::exchange(done_, nullptr)(absl::FailedPreconditionError(why));
+}
+
+void SpaceCopy::ask_objects(ObjectStep step, std::vector<int32_t> holders,
+                            std::function<void(const Statuses&)> next) {
+  const auto hear = [this, attempt = std::weak_ptr(attempt_),
+                     next = std::move(next)](const std::vector<sysv::Done>& answers) {
+    if (attempt.expired()) return;
+    Statuses statuses;
+    for (const sysv::Done& answer : answers) {
+      if (answer.value < 0) return fail("it has been removed");
+      statuses[answer.value] = decode<sysv::CopyStatus>(answer.data).value();
+    }
+    statuses.size() == node_.map().settings.object_shards ? next(statuses) : fail(kShardIsLost);
+  };
+  node_.caller()->ask(sysv::Copy{0, id_, step, who_, std::move(holders)}, std::nullopt, hear);
+}
+
+void SpaceCopy::ask_pages(PageStep step, const std::vector<SegmentInfo>& segments,
+                          std::function<void(const Answers&)> next) {
+  const Settings& settings = node_.map().settings;
+  std::map<ShardId, pages::SnapshotOrder> orders;
+  for (ShardId shard = settings.object_shards; shard < settings.shard_count(); ++shard)
+    orders[shard] = {.step = step, .id = id_, .account = account_of(0, who_.space)};
+  for (const SegmentInfo& segment : segments) {
+    for (const ShardId shard : pages::shards_of(settings, segment.id, {0, pages::page_count(segment)}))
+      orders.at(shard).segments.push_back(segment);
+  }
+  node_.cache().order(std::move(orders), [this, attempt = std::weak_ptr(attempt_),
+                                          next = std::move(next)](const pages::Report& report) {
+    if (attempt.expired()) return;
+    if (report.lost_shards != 0) return fail(kShardIsLost);
+    Answers answers;
+    for (const auto& [shard, answer] : report.answers)
+      answers[shard] = decode<pages::SnapshotAnswer>(answer, Format::Compact).value();
+    next(answers);
+  });
+}
+
+void SpaceCopy::read(Node& node, SnapshotId id, ShardId shard, uint64_t piece,
+                     std::function<void(Records)> done) {
+  if (!node.map().settings.holds_pages(shard)) {
+    return node.caller()->ask(
+        sysv::ReadCopy{0, id, piece}, shard, [done](const std::vector<sysv::Done>& answers) {
+          done(answers.empty() ? std::nullopt : decode<std::vector<snapshot::Record>>(answers.front().data));
+        });
+  }
+  const pages::SnapshotOrder order{.step = PageStep::Read, .id = id, .piece = piece};
+  node.cache().order({{shard, order}}, [shard, done = std::move(done)](pages::Report report) {
+    const auto answer = decode<pages::SnapshotAnswer>(report.answers[shard], Format::Compact);
+    if (!answer || !answer->ok) return done(std::nullopt);
+    const pages::ExtentCopy& copy = answer->copy;
+    snapshot::Pages saved{copy.extent.segment, copy.extent.index, {}, copy.data.bytes};
+    copy.data.pages.for_each([&](unsigned page) { saved.present.at(page / 64) |= uint64_t{1} << page % 64; });
+    done(std::vector<snapshot::Record>{std::move(saved)});
+  });
+}
+
+}  // namespace keyspan::node

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include "node/node.h"
+#include "pages/snapshot_protocol.h"
+
+namespace keyspan::node {
+
+// Has every shard copy its part of a key space at one instant, and keeps those copies while it exists. It
+// must not outlive the node's incarnation. See journal/decisions/snapshots.md.
+//
+// No program is frozen. The page shards take back all write rights and give out no more, and then the object
+// shards hold all calls. When the last has answered, nothing in the space can change.
+class SpaceCopy {
+ public:
+  struct Options {
+    bool unlocked = false;     // no process may have a SEM_UNDO adjustment at the instant
+    bool keeps_still = false;  // the space stays as it was copied for as long as the copies do
+  };
+
+  struct Share {
+    ShardId shard = 0;
+    uint64_t pieces = 0;
+    uint64_t pages = 0;
+  };
+
+  struct Outcome {
+    std::vector<Share> shares;  // that are not empty
+    Duration pause{};           // the longest
+  };
+
+  // `who` names the space. An error's message is for that user.
+  SpaceCopy(Node& node, const Clock& clock, SnapshotId id, sysv::Credentials who, Options options,
+            Duration patience, std::function<void(absl::StatusOr<Outcome>)> done);
+  ~SpaceCopy() { end_attempt(); }
+
+  Time next_deadline() const { return done_ ? std::min(give_up_at_, retry_at_) : kNever; }
+  void tick();
+
+  // Gives one piece of a shard's share, to any node. Empty if the copy is gone.
+  using Records = std::optional<std::vector<snapshot::Record>>;
+  static void read(Node& node, SnapshotId id, ShardId shard, uint64_t piece,
+                   std::function<void(Records)> done);
+
+ private:
+  using Statuses = std::map<ShardId, sysv::CopyStatus>;
+  using Answers = std::map<ShardId, pages::SnapshotAnswer>;
+
+  void begin_attempt();
+  void bar_locks(std::vector<int32_t> holders);
+  void hold();
+  void take_pages(const Statuses& objects);
+  void begin_pause();
+  void end_pause();
+  void end_attempt();
+  void retry();
+  void fail(const std::string& why);
+
+  // Neither calls `next` once the attempt has ended.
+  void ask_objects(sysv::Copy::Step step, std::vector<int32_t> holders,
+                   std::function<void(const Statuses&)> next);
+  void ask_pages(pages::SnapshotOrder::Step step, const std::vector<SegmentInfo>& segments,
+                 std::function<void(const Answers&)> next);
+
+  Node& node_;
+  const Clock& clock_;
+  const SnapshotId id_;
+  const sysv::Credentials who_;
+  const Options options_;
+  const Time give_up_at_;
+  std::function<void(absl::StatusOr<Outcome>)> done_;
+  std::shared_ptr<bool> attempt_;
+  Duration longest_hold_;
+  Time retry_at_ = kNever;
+  std::optional<Time> paused_at_;
+  Duration pause_{};
+  std::optional<int32_t> holder_;  // of a lock, when that was last asked
+};
+
+}  // namespace keyspan::node

@@ -1,0 +1,244 @@
+#include "sysv/snapshots/shard_snapshots.h"
+
+#include "base/codec.h"
+#include "base/overloaded.h"
+#include "model/lazy_segments.h"
+
+namespace keyspan::sysv {
+namespace {
+
+constexpr size_t kPieceBytes = 512 << 10;  // a piece, or a record of messages, ends once it has passed this
+
+snapshot::Identity identity_of(const Header& header) {
+  return {header.key, header.id, header.uid, header.gid, header.cuid, header.cgid, header.mode, header.ctime};
+}
+
+// As if every process had been killed, one after the other.
+snapshot::Set after_undo(const SemaphoreSet& set) {
+  const Semaphores& semaphores = set.semaphores();
+  semid_ds status{};
+  set.describe(status);
+  snapshot::Set saved{identity_of(set.header), status.sem_otime, semaphores.values()};
+  for (size_t number = 0; number < set.size(); ++number) saved.pids.push_back(semaphores.last_pid(number));
+  semaphores.visit_holders([&](const Holder& holder) {
+    uint16_t& value = saved.values[holder.number];
+    value = std::clamp(value + holder.adjustment, 0, kMaxSemaphoreValue);
+    saved.pids[holder.number] = holder.pid;
+  });
+  return saved;
+}
+
+void add_queue(const MessageQueue& queue, std::vector<snapshot::Record>& records) {
+  const QueueStatus status = queue.totals();
+  records.emplace_back(snapshot::Queue{identity_of(queue.header), status.capacity, status.lspid, status.lrpid,
+                                       status.stime, status.rtime});
+  size_t bytes = kPieceBytes;
+  queue.visit_messages([&](int64_t type, const Bytes& text) {
+    if (bytes >= kPieceBytes) {
+      records.emplace_back(snapshot::Messages{queue.header.id});
+      bytes = 0;
+    }
+    std::get<snapshot::Messages>(records.back()).messages.emplace_back(type, text);
+    bytes += text.size() + kBytesPerMessage;
+  });
+}
+
+std::vector<Bytes> in_pieces(const std::vector<snapshot::Record>& records) {
+  std::vector<Bytes> pieces;
+  for (auto next = records.begin(); next != records.end();) {
+    Bytes piece;
+    uint32_t count = 0;
+    for (; next != records.end() && piece.size() < kPieceBytes; ++next, ++count) piece.Append(encode(*next));
+    piece.Prepend(encode(count));
+    pieces.push_back(std::move(piece));
+  }
+  return pieces;
+}
+
+}  // namespace
+
+// A node's own calls go on, since a save may wait for them.
+bool ShardSnapshots::must_wait(const Call& call) const {
+  if (call.subject.tid == 0 || std::holds_alternative<CountMappings>(call.request)) return false;
+  const KeySpaceId space = call.subject.credentials.space;
+  return restores_.contains(space) || std::ranges::any_of(copies_, [&](const auto& each) {
+           const SpaceCopy& copy = each.second;
+           if (copy.space != space) return false;
+           if (copy.step != Copy::Step::BarLocks)
+             return copy.step == Copy::Step::Hold || copy.step == Copy::Step::Keep;
+           return uses_undo(call.request) && !std::ranges::binary_search(copy.holders, call.subject.pid);
+         });
+}
+
+bool ShardSnapshots::update(const Origin& from, const Update& update, const StepContext& context) {
+  const auto call = std::ranges::find_if(
+      held_, [&](const Call& held) { return held.from == from && held.id == update.call; });
+  if (call == held_.end()) return false;
+  if (update.verb == Update::Verb::Interrupt) {
+    call->interrupted = update.error;
+  } else if (update.verb == Update::Verb::Withdraw && may_create(call->request)) {
+    abandon_creation(*call);
+  } else if (update.verb == Update::Verb::Withdraw) {
+    context.reply(*call, -kNeverSlept);
+    held_.erase(call);
+  }
+  return true;
+}
+
+std::vector<Call> ShardSnapshots::release() {
+  std::vector<Call> free;
+  for (Call& call : std::exchange(held_, {})) (must_wait(call) ? held_ : free).push_back(std::move(call));
+  return free;
+}
+
+CopyStatus ShardSnapshots::run(const Origin& from, const Copy& order, const StepContext& context) {
+  if (order.step == Copy::Step::End || context.suspects.contains(from)) {
+    copies_.erase(order.id);
+    return {};
+  }
+  SpaceCopy& copy = copies_[order.id];
+  CopyStatus status{.was_held = copy.step == Copy::Step::Hold};
+  copy = {from, order.who.space, order.step, order.holders};
+  absl::btree_set<int32_t> holders;
+  contents_.sets.visit(copy.space, [&](const SemaphoreSet& set) {
+    set.semaphores().visit_holders([&](const Holder& holder) { holders.insert(holder.pid); });
+  });
+  status.holders.assign(holders.begin(), holders.end());
+  if (status.was_held) copy.pieces = in_pieces(records_of(order.who, status));
+  status.pieces = copy.pieces.size();
+  return status;
+}
+
+std::vector<snapshot::Record> ShardSnapshots::records_of(const Credentials& who, CopyStatus& status) const {
+  std::vector<snapshot::Record> records;
+  const auto check = [&](const Header& header) {
+    status.is_forbidden |= who.uid != 0 && !owns(header, who) && !permits(header, who, kRead);
+  };
+  contents_.sets.visit(who.space, [&](const SemaphoreSet& set) {
+    check(set.header);
+    records.emplace_back(after_undo(set));
+  });
+  contents_.queues.visit(who.space, [&](const MessageQueue& queue) {
+    check(queue.header);
+    add_queue(queue, records);
+  });
+  contents_.segments.visit(who.space, [&](const Segment& segment) {
+    if ((segment.header.mode & SHM_DEST) != 0) return;  // it would go with its last process
+    check(segment.header);
+    const auto own = std::get<SegmentStatus>(segment.status().detail);
+    status.segments.push_back(own.info);
+    records.emplace_back(snapshot::Segment{identity_of(segment.header), own.info.id, own.info.size,
+                                           (own.info.id & kLazySegment) != 0, own.cpid, own.lpid, own.atime,
+                                           own.dtime});
+  });
+  contents_.memos.save_to(records, who.space);
+  if (who.uid == 0) {
+    contents_.file_keys.save_to(records);
+    contents_.device_numbers.save_to(records);
+  }
+  if (status.is_forbidden) records.clear();
+  return records;
+}
+
+Bytes ShardSnapshots::read(const ReadCopy& read) const {
+  const auto copy = copies_.find(read.id);
+  return copy != copies_.end() && read.piece < copy->second.pieces.size() ? copy->second.pieces[read.piece]
+                                                                          : Bytes();
+}
+
+void ShardSnapshots::set_standing(const Origin& node, Standing standing) {
+  if (standing == Standing::Trusted) return;
+  for (auto& [id, copy] : copies_) {
+    if (copy.taker == node && copy.step != Copy::Step::Keep) copy.step = Copy::Step::End;
+  }
+  if (standing != Standing::Expelled) return;
+  std::erase_if(copies_, [&](const auto& each) { return each.second.taker == node; });
+  std::erase_if(held_, [&](const Call& call) { return call.from == node; });
+}
+
+bool ShardSnapshots::configure(const SpaceConfig& config, const StepContext& context) {
+  const auto restore = restores_.find(config.space);
+  const bool ends = restore != restores_.end() && restore->second.number != config.restore;
+  if (ends && restore->second.number != config.committed) {
+    for (const auto& [saved, id] : restore->second.ids) {
+      if (saved.first == Kind::Set) contents_.sets.discard(id, context);
+      if (saved.first == Kind::Queue) contents_.queues.discard(id, context);
+      if (saved.first == Kind::Segment) contents_.segments.discard(id, context);
+    }
+  }
+  if (ends) restores_.erase(restore);
+  if (config.restore != 0) restores_[config.space].number = config.restore;
+  return ends;
+}
+
+void ShardSnapshots::close(const SpaceRange& spaces) {
+  restores_.erase(restores_.lower_bound(spaces.first), restores_.upper_bound(spaces.last));
+  // The sweep's removals pass a hold.
+  std::erase_if(copies_, [&](const auto& each) { return spaces.contains(each.second.space); });
+}
+
+template <class Object>
+Done ShardSnapshots::adopt_object(ObjectTable<Object>& table, Object object,
+                                  const snapshot::Identity& identity, const Adopt& order,
+                                  const StepContext& context) {
+  auto& ids = restores_.at(order.space).ids;
+  object.header = {
+      identity.key,   identity.id, identity.uid, identity.gid, identity.cuid, identity.cgid, identity.mode,
+      identity.ctime, 0,           order.space};
+  if (ids.contains({Object::kKind, identity.id})) return {-EEXIST};
+  if (!context.step.admits(object.header.account())) return {-ENOMEM};
+  const int32_t id = table.adopt(std::move(object), order.may_renumber, context);
+  if (id < 0) return {id};
+  ids[{Object::kKind, identity.id}] = id;
+  return {id == identity.id ? 0 : 1};
+}
+
+Done ShardSnapshots::adopt(const Adopt& order, const StepContext& context) {
+  const auto restore = restores_.find(order.space);
+  if (restore == restores_.end()) return {-EIO};
+  return std::visit(
+      Overloaded{
+          [&](const snapshot::Set& set) {
+            if (set.values.size() != set.pids.size()) return Done{-EINVAL};
+            return adopt_object(contents_.sets, SemaphoreSet(set), set.identity, order, context);
+          },
+          [&](const snapshot::Queue& queue) {
+            return adopt_object(contents_.queues, MessageQueue(queue), queue.identity, order, context);
+          },
+          [&](const snapshot::Messages& batch) {
+            const auto id = restore->second.ids.find({Kind::Queue, batch.queue});
+            Done done{-EINVAL};
+            if (id == restore->second.ids.end()) return done;
+            contents_.queues.amend(id->second, context, [&](MessageQueue& queue) {
+              done.value = context.step.admits(queue.header.account()) ? 0 : -ENOMEM;
+              if (done.value != 0) return;
+              for (const auto& [type, text] : batch.messages) queue.restore(type, text);
+            });
+            return done;
+          },
+          [&](const snapshot::Segment& saved) {
+            const SegmentInfo info{contents_.new_storage_id(saved.lazy), saved.size, context.step.map_version,
+                                   saved.identity.cuid, order.space};
+            const Segment segment(SegmentStatus{info, saved.cpid, saved.lpid, 0, saved.atime, saved.dtime});
+            Done done = adopt_object(contents_.segments, segment, saved.identity, order, context);
+            done.segment = info;
+            return done;
+          },
+          [&](const snapshot::Memo& memo) {
+            const Memo proposal{memo.name, memo.value, memo.author, memo.expendable ? 1U : 0U};
+            return Done{std::min<int64_t>(contents_.memos.resolve(order.space, proposal), 0)};
+          },
+          [&](const snapshot::File& file) {
+            contents_.file_keys.restore(file);
+            return Done{};
+          },
+          [&](const snapshot::Device& device) {
+            contents_.device_numbers.restore(device);
+            return Done{};
+          },
+          [](const auto&) { return Done{-EINVAL}; },
+      },
+      order.record);
+}
+
+}  // namespace keyspan::sysv

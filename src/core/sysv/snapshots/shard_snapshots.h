@@ -1,0 +1,81 @@
+#pragma once
+
+#include "sysv/files/device_numbers.h"
+#include "sysv/files/file_keys.h"
+#include "sysv/files/memos.h"
+#include "sysv/home/object_table.h"
+
+namespace keyspan::sysv {
+
+// One object shard's snapshots and restores. While either is under way in a space, its programs' calls wait
+// here, as if they were still on the network.
+class ShardSnapshots {
+ public:
+  struct Contents {
+    ObjectTable<SemaphoreSet>& sets;
+    ObjectTable<MessageQueue>& queues;
+    ObjectTable<Segment>& segments;
+    Memos& memos;
+    FileKeys& file_keys;
+    DeviceNumbers& device_numbers;
+    std::function<uint64_t(bool lazy)> new_storage_id;
+  };
+
+  explicit ShardSnapshots(Contents contents) : contents_(std::move(contents)) {}
+
+  // These two are true if they have taken the command.
+  bool hold(Call& call) {
+    if ((copies_.empty() && restores_.empty()) || !must_wait(call)) return false;
+    held_.push_back(std::move(call));
+    return true;
+  }
+  bool update(const Origin& from, const Update& update, const StepContext& context);
+
+  // The calls that need wait no longer, oldest first.
+  std::vector<Call> release();
+
+  CopyStatus run(const Origin& from, const Copy& order, const StepContext& context);
+  Bytes read(const ReadCopy& read) const;
+
+  // A suspected node's holds end, and an expelled one's copies too.
+  void set_standing(const Origin& node, Standing standing);
+
+  // Begins or ends the space's restore. True if one has ended.
+  bool configure(const SpaceConfig& config, const StepContext& context);
+  Done adopt(const Adopt& order, const StepContext& context);
+  void close(const SpaceRange& spaces);
+
+  KS_FIELDS(copies_, restores_, held_)
+
+ private:
+  struct SpaceCopy {
+    Origin taker;
+    KeySpaceId space = 0;
+    Copy::Step step = Copy::Step::End;  // the last, or End if its hold was broken
+    std::vector<int32_t> holders;
+    std::vector<Bytes> pieces;
+
+    KS_FIELDS(taker, space, step, holders, pieces)
+  };
+
+  struct Restore {
+    uint64_t number = 0;
+    std::map<std::pair<Kind, int32_t>, int32_t> ids;  // of the objects so far, by those in the snapshot
+
+    KS_FIELDS(number, ids)
+  };
+
+  bool must_wait(const Call& call) const;
+  std::vector<snapshot::Record> records_of(const Credentials& who, CopyStatus& status) const;
+
+  template <class Object>
+  Done adopt_object(ObjectTable<Object>& table, Object object, const snapshot::Identity& identity,
+                    const Adopt& order, const StepContext& context);
+
+  const Contents contents_;
+  std::map<SnapshotId, SpaceCopy> copies_;
+  std::map<KeySpaceId, Restore> restores_;
+  std::vector<Call> held_;
+};
+
+}  // namespace keyspan::sysv

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <deque>
+
+#include "agent/broadcast.h"
+#include "agent/restoration.h"
+#include "base/blocks.h"
+#include "node/space_copy.h"
+
+namespace keyspan::agent {
+
+// Serves admin::kSnapshotsSocket for one incarnation.
+class SnapshotServer {
+ public:
+  SnapshotServer(os::EventLoop& loop, node::Node& node, KeySpaces& spaces, Broadcast& broadcast,
+                 std::filesystem::path run_dir);
+  ~SnapshotServer() { self_.reset(); }
+
+  // Another node's admin::Delegate.
+  void write_part(const Broadcast::Json& question, const Broadcast::Reply& reply);
+
+  bool has_copies() const {
+    return std::ranges::any_of(clients_, [](const auto& client) { return !client.second.copies.empty(); });
+  }
+
+  Time next_deadline() const;
+  void tick();
+
+ private:
+  using Reply = Restoration::Reply;
+
+  struct Client {
+    sysv::Credentials who;
+    Turns::Turn turn;
+    os::ForeignFd socket;
+    os::EventLoop::Watch watch;
+    uint32_t size = 0;  // of the request that is coming
+    Block request;      // null while its size is
+    size_t received = 0;
+    uint64_t answered = 0;                     // requests whose replies have left
+    std::deque<std::optional<Bytes>> replies;  // to the others
+    std::vector<std::unique_ptr<node::SpaceCopy>> copies;
+    std::shared_ptr<Restoration> restoration;
+  };
+
+  struct Writer {
+    Turns::Turn turn;
+    os::Fd pidfd;
+    os::EventLoop::Watch watch;
+  };
+
+  void accept_one();
+  void on_ready(uint64_t id, uint32_t events);
+  bool receive(uint64_t id, Client& client);
+  static bool send(Client& client);
+  static void watch(Client& client);
+  Reply reply_to_next(uint64_t id, Client& client);
+
+  void serve(uint64_t id, const admin::CopySpace& request, const Reply& reply);
+  void serve(uint64_t id, const admin::ReadPiece& request, const Reply& reply);
+  void serve(uint64_t id, const admin::Delegate& request, const Reply& reply);
+  void serve(uint64_t id, const admin::Restore& request, const Reply& reply);
+  void serve(uint64_t id, const admin::Commit& request, const Reply& reply);
+  void copy(Client& client, const admin::CopySpace& request, const sysv::SpaceRecord& space,
+            const Reply& reply);
+  Restoration& restoration_of(uint64_t id);
+
+  os::EventLoop& loop_;
+  node::Node& node_;
+  KeySpaces& spaces_;
+  Broadcast& broadcast_;
+  const std::filesystem::path run_dir_;
+  std::shared_ptr<SnapshotServer*> self_ = std::make_shared<SnapshotServer*>(this);
+  os::ForeignFd socket_;
+  os::EventLoop::Watch watch_;
+  Turns connections_{16};
+  Turns parts_{8};
+  std::map<uint64_t, Client> clients_;
+  uint64_t last_client_ = 0;
+  std::map<pid_t, Writer> writers_;
+};
+
+}  // namespace keyspan::agent

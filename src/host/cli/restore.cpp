@@ -1,0 +1,104 @@
+// keyspan space restore: reads a snapshot to an agent, which judges each record.
+
+#include "cli/commands.h"
+#include "cli/progress.h"
+#include "cli/snapshot.h"
+#include "cli/snapshot_folder.h"
+
+namespace keyspan::cli {
+namespace {
+
+struct Options {
+  std::filesystem::path folder;
+  std::optional<std::string> only;
+  std::optional<std::string> as;
+  bool renumber = false;
+  bool trust = false;
+};
+
+struct Contents {
+  std::vector<std::string> names;  // of the spaces to restore
+  std::vector<uint64_t> parts;     // theirs
+  std::optional<snapshot::Policy> policy;
+};
+
+// Calls `take` with the chosen spaces' records.
+Contents read_main_file(const Options& options, const std::function<void(const snapshot::Record&)>& take) {
+  Contents contents;
+  bool is_chosen = true;
+  read_snapshot_file(options.folder, kMainFile, options.trust, [&](snapshot::Record record) {
+    if (auto* space = std::get_if<snapshot::Space>(&record)) {
+      is_chosen = options.only.value_or(space->name) == space->name;
+      space->name = options.as.value_or(space->name);
+      if (is_chosen) contents.names.push_back(space->name);
+    }
+    const bool is_for_root = std::holds_alternative<snapshot::File>(record) ||
+                             std::holds_alternative<snapshot::Device>(record) ||
+                             std::holds_alternative<snapshot::Policy>(record);
+    if (!is_chosen || (is_for_root && geteuid() != 0)) return;
+    if (const auto* policy = std::get_if<snapshot::Policy>(&record)) {
+      if (!options.only) contents.policy = *policy;
+    } else if (const auto* part = std::get_if<snapshot::Part>(&record)) {
+      contents.parts.push_back(part->number);
+    } else {
+      take(record);
+    }
+  });
+  return contents;
+}
+
+void restore_policy(const std::filesystem::path& run_dir, const snapshot::Policy& policy) {
+  const auto set = [&](const char* command, uint32_t user, const Json& settings) {
+    ask_agent(run_dir, {{"command", command}, {"name", ""}, {"owner", user}, {"settings", settings}},
+              std::chrono::seconds(30), admin::kUsersSocket);
+  };
+  set("set-defaults", 0, policy.defaults);
+  for (const auto& [user, caps] : policy.caps) set("set-caps", user, caps);
+}
+
+void restore(const std::filesystem::path& run_dir, const Options& options) {
+  const size_t count = read_main_file(options, [](const snapshot::Record&) {}).names.size();
+  if (count == 0) throw std::runtime_error("the snapshot has no such space");
+  if (options.as && count > 1)
+    throw std::runtime_error("the snapshot has several spaces; choose one with --only");
+
+  SnapshotLink link(run_dir);
+  const Contents contents = read_main_file(options, [&](const snapshot::Record& record) {
+    const admin::Restore request{record, options.renumber};
+    std::holds_alternative<snapshot::Space>(record) ? static_cast<void>(link.ask(request))
+                                                    : link.send(request);
+  });
+  link.finish();
+  uint64_t bytes = 0;
+  for (Progress progress; const uint64_t part : contents.parts) {
+    read_snapshot_file(options.folder, part, options.trust, [&](const snapshot::Record& record) {
+      const auto* pages = std::get_if<snapshot::Pages>(&record);
+      if (pages == nullptr)
+        throw std::runtime_error("the snapshot is not genuine: it has a record out of place");
+      link.send(admin::Restore{record});
+      bytes += pages->bytes.size();
+      if (progress.is_due()) progress.show(fmt::format("{} MB read", bytes >> 20));
+    });
+  }
+  const uint64_t renumbered = link.ask(admin::Commit()).renumbered;
+  fmt::print("restored {}, with {:.1f} MB of pages\n", fmt::join(contents.names, ", "),
+             static_cast<double>(bytes) / (1 << 20));
+  if (renumbered != 0) fmt::print("objects with new ids: {}\n", renumbered);
+  if (contents.policy) restore_policy(run_dir, *contents.policy);
+}
+
+}  // namespace
+
+void add_restore(CLI::App& space, const std::shared_ptr<const Target>& target) {
+  const auto options = std::make_shared<Options>();
+  CLI::App* command =
+      space.add_subcommand("restore", "Bring back the spaces of a snapshot, all or none")->fallthrough();
+  command->add_option("folder", options->folder, "The snapshot")->required();
+  command->add_option("--only", options->only, "Just this space")->check(space_name());
+  command->add_option("--as", options->as, "Under this name")->check(space_name());
+  command->add_flag("--renumber", options->renumber, "Give an object a new id if another has its old one");
+  command->add_flag("--trust", options->trust, "For root: accept files that another user could have written");
+  command->callback([target, options] { restore(target->run_dir(), *options); });
+}
+
+}  // namespace keyspan::cli

@@ -1,0 +1,176 @@
+// keyspan space snapshot: has the cluster copy a key space, and writes the copy to a folder.
+
+#include "cli/snapshot.h"
+
+#include <grp.h>
+
+#include <iostream>
+
+#include "cli/commands.h"
+#include "cli/progress.h"
+#include "cli/snapshot_folder.h"
+
+namespace keyspan::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint32_t kUsualPatience = 120;  // seconds
+
+// A node with less than this is not worth a process and a file.
+constexpr uint64_t kLeastToDelegate = 4 << 20;
+
+// What is to go into one file.
+struct Job {
+  SnapshotId id = 0;
+  std::vector<std::pair<ShardId, uint64_t>> pieces;  // how many each shard has
+  uint64_t page_bytes = 0;
+  std::vector<uint8_t> folder;  // a path need not be UTF-8
+  uint64_t part = 0;
+
+  void add(const Job& other) {
+    pieces.insert(pieces.end(), other.pieces.begin(), other.pieces.end());
+    page_bytes += other.page_bytes;
+  }
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Job, id, pieces, folder, part)
+
+void copy_pieces(SnapshotLink& link, const Job& job, SnapshotFile& file,
+                 const std::function<void()>& meanwhile) {
+  for (const auto& [shard, count] : job.pieces) {
+    for (uint64_t piece = 0; piece < count; ++piece) {
+      link.send(admin::ReadPiece{job.id, shard, piece}, [&](const admin::SnapshotReply& reply) {
+        for (const snapshot::Record& record : reply.records) file.write(record);
+        meanwhile();
+      });
+    }
+  }
+  link.finish(meanwhile);
+}
+
+// Each node writes the pages that it holds. What it cannot, because the folder is not shared or the node
+// fails, comes through this one.
+void write_pages(SnapshotLink& link, NewSnapshot& saved, SnapshotId id, std::map<NodeId, Job> jobs,
+                 const std::function<void()>& meanwhile) {
+  admin::Delegate delegate;
+  for (auto& [node, job] : jobs) {
+    if (job.page_bytes < kLeastToDelegate) continue;
+    job.id = id;
+    job.folder.assign(saved.folder().native().begin(), saved.folder().native().end());
+    job.part = saved.add_part();
+    delegate.jobs[node] = nlohmann::json(job).dump();
+  }
+  link.send(delegate, [&](const admin::SnapshotReply& reply) {
+    for (const NodeId node : reply.writers)
+      saved.main_file().write(snapshot::Part{jobs.extract(node).mapped().part});
+  });
+  link.finish(meanwhile);
+  if (jobs.empty()) return;
+
+  Job rest{.id = id, .part = saved.add_part()};
+  for (const auto& [node, job] : jobs) {
+    if (job.part != 0) saved.remove_part(job.part);
+    rest.add(job);
+  }
+  SnapshotFile file(saved.folder(), rest.part);
+  copy_pieces(link, rest, file, meanwhile);
+  file.finish();
+  saved.main_file().write(snapshot::Part{rest.part});
+}
+
+// Gives the line that reports it.
+std::string save_space(SnapshotLink& link, NewSnapshot& saved, const admin::CopySpace& request) {
+  const admin::SnapshotReply copied = link.ask(request);
+  Job objects{copied.id};
+  std::map<NodeId, Job> pages;
+  uint64_t bytes = 0;
+  for (const admin::SnapshotReply::Share& share : copied.shares) {
+    (share.page_bytes == 0 ? objects : pages[share.tail])
+        .add({0, {{share.shard, share.pieces}}, share.page_bytes});
+    bytes += share.page_bytes;
+  }
+  Progress progress;
+  const auto show = [&, before = saved.bytes_in_parts()] {
+    if (progress.is_due())
+      progress.show(fmt::format("{}: {} of {} MB written", request.name,
+                                (saved.bytes_in_parts() - before) >> 20, bytes >> 20));
+  };
+  saved.main_file().write(copied.records.at(0));
+  copy_pieces(link, objects, saved.main_file(), show);
+  write_pages(link, saved, copied.id, std::move(pages), show);
+  return fmt::format(
+      "saved {}, with {:.1f} MB of pages{}\n", request.name, static_cast<double>(bytes) / (1 << 20),
+      request.keeps_still ? "" : fmt::format("; it paused for at most {} ms", copied.pause_ms));
+}
+
+// An agent starts it, as root.
+void write_part(const fs::path& run_dir) {
+  const nlohmann::json order = nlohmann::json::parse(std::cin);
+  const std::vector<gid_t> groups = order.at("groups");
+  os::must(setgroups(groups.size(), groups.data()), "cannot take the user's groups");
+  os::must(setgid(order.at("group")), "cannot take the user's group");
+  os::must(setuid(order.at("user")), "cannot become the user");
+  const Job job = nlohmann::json::parse(order.at("job").get<std::string>());
+  SnapshotFile file(std::string(job.folder.begin(), job.folder.end()), job.part);
+  SnapshotLink link(run_dir);
+  copy_pieces(link, job, file, [] {});
+  file.finish();
+}
+
+}  // namespace
+
+SnapshotLink save_cluster(const fs::path& run_dir, const fs::path& folder) {
+  const auto ask = [&](const Json& request) {
+    return ask_agent(run_dir, request, std::chrono::seconds(kUsualPatience), admin::kUsersSocket);
+  };
+  SnapshotLink link(run_dir);
+  NewSnapshot saved(folder);
+  const Json policy = ask({{"command", "set-defaults"}, {"name", ""}});
+  snapshot::Policy record;
+  policy.at("defaults").get_to(record.defaults);
+  policy.at("caps").get_to(record.caps);
+  saved.main_file().write(record);
+  std::set<std::string> names;
+  std::string report;
+  for (size_t known = SIZE_MAX;
+       std::exchange(known, names.size()) != names.size();) {  // others may be made meanwhile
+    const Json listed = ask({{"command", "list-spaces"}});
+    for (const Json& space : listed.at("spaces")) {
+      const std::string name = space.at("name");
+      if (names.insert(name).second) report += save_space(link, saved, {name, false, true, kUsualPatience});
+    }
+  }
+  saved.commit();
+  fmt::print("{}", report);
+  return link;
+}
+
+void add_snapshot(CLI::App& space, const std::shared_ptr<const Target>& target) {
+  struct Options {
+    admin::CopySpace request{.patience_s = kUsualPatience};
+    fs::path folder;
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App* command =
+      space.add_subcommand("snapshot", "Save a space as it is at one instant, while its job goes on")
+          ->fallthrough();
+  command->add_option("name", options->request.name, "The space")->required()->check(space_name());
+  command->add_option("folder", options->folder, "Where to; a snapshot that is there is replaced")
+      ->required();
+  command->add_flag("--unlocked", options->request.unlocked,
+                    "Wait for an instant when no SEM_UNDO lock is held");
+  command->add_option("--wait", options->request.patience_s, "Seconds to wait for the instant (default: 120)")
+      ->check(CLI::Range(1, 86'400));
+  command->callback([target, options] {
+    SnapshotLink link(target->run_dir());
+    NewSnapshot saved(options->folder);
+    const std::string report = save_space(link, saved, options->request);
+    saved.commit();
+    fmt::print("{}", report);
+  });
+  space.add_subcommand(admin::kWritePartCommand)->group("")->fallthrough()->callback([target] {
+    write_part(target->run_dir());
+  });
+}
+
+}  // namespace keyspan::cli

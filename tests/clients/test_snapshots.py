@@ -1,0 +1,237 @@
+"""Saving key spaces, and bringing them back."""
+
+import ctypes
+import re
+import socket
+import struct
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from localcluster import BareKernel, eventually
+from support import read_line
+from test_spaces import ADA, BOB, FIND, MAKE, open_site
+
+MAIN = "keyspan-snapshot"
+xxhash = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
+xxhash.restype, xxhash.argtypes = ctypes.c_uint64, [ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64]
+
+
+@pytest.fixture(scope="module")
+def site():
+    yield from open_site(3)
+
+
+@pytest.fixture
+def name(key):
+    return f"job-{key}"
+
+
+@pytest.fixture
+def folder(site, name):
+    """Where any user can make a snapshot."""
+    parent = site.cluster.directory.with_name(name)
+    parent.mkdir()
+    parent.chmod(0o777)
+    return parent / "saved"
+
+
+def survey(*words):
+    return ["env", "KEYSPAN_LOCKS=cluster", sys.executable, "-c", Path(__file__).with_name("survey.py").read_text(), "/etc/passwd", *words]
+
+
+def refusal(site, *words, **who):
+    outcome = site.space(*words, check=False, **who)
+    assert outcome.returncode == 1
+    return outcome.stderr
+
+
+def restore_once_free(site, *words, **who):
+    """An ended program leaves its space, and a failed restore is undone, a moment after the command returns."""
+
+    def attempt():
+        outcome = site.space("restore", *words, check=False, **who)
+        return not re.search("is in use|is being restored", outcome.stderr) and outcome.stdout + outcome.stderr
+
+    return eventually(attempt)
+
+
+def records_of(file):
+    whole, place = file.read_bytes(), 20
+    while place < len(whole):
+        (size,) = struct.unpack_from("<I", whole, place)
+        yield bytearray(whole[place + 12 : place + 12 + size])
+        place += 12 + size
+
+
+def forge(file, change):
+    """Rewrites the main file's records with good checksums, from docs/snapshot-format.md alone."""
+    new, checksum = file.read_bytes()[:20], 0
+    for body in map(change, records_of(file)):
+        checksum = xxhash(bytes(body), len(body), checksum)
+        new += struct.pack("<IQ", len(body), checksum) + body
+    file.write_bytes(new)
+
+
+def with_field(kind, offset, value):
+    def change(body):
+        if body[0] == kind:
+            struct.pack_into("<I", body, offset, value)
+        return body
+
+    return change
+
+
+def test_a_job_goes_on_in_a_smaller_cluster_after_a_shutdown(tmp_path):
+    with BareKernel() as kernel:
+        own_shm = 'mount -t tmpfs shm /dev/shm && "$@" load 40 && "$@" work'
+        image = kernel.run(0, ["unshare", "--mount", "sh", "-c", own_shm, "sh", *survey()]).stdout
+    for old in open_site(5):
+        old.space("create", "survey", "--owner", ADA, "--limit", "msgmnb=1M")
+        old.space("allow", "survey", "--users", BOB)
+        old.space("create", "empty", "--memory", "1M")
+        old.space("cap", "--user", BOB, "--memory", "5M")
+        old.run("survey", 4, survey("load", 40), user=ADA)
+        queue = old.perl(None, 3, MAKE)
+        seen = old.run("survey", 1, survey("show")).stdout
+        spaces = [{**space, "memory_bytes": 0} for space in old.listed().values()]
+        assert "5 nodes have shut down" in old.cluster.keyspan("shutdown", "--save", tmp_path / "all").stdout
+    parts = list((tmp_path / "all").glob("keyspan-pages-*"))
+    assert len(parts) > 1 and sum(part.stat().st_size for part in parts) < 41 << 20
+
+    for new in open_site(3):
+        new.perl("early", 0, "msgget(0, 0600) for 1 .. 10")
+        new.space("restore", tmp_path / "all")
+        new.space("remove", "early")
+        assert [{**space, "memory_bytes": 0} for space in new.listed().values()] == spaces
+        assert f"memory={5 << 20}" in new.space("cap").stdout
+        assert new.perl(None, 0, FIND) == queue
+        assert new.run("survey", 2, survey("show")).stdout == seen
+        assert new.run("survey", 0, survey("work"), user=ADA).stdout == image
+
+
+def test_undo_is_applied_and_a_held_lock_can_be_waited_for(site, name, folder):
+    holder = """$| = 1; $set = semget(5, 1, 01600); semctl($set, 0, 16, 1); semop($set, pack('s*', 0, -1, 010000));
+        use IPC::SysV 'shmat'; $gone = shmget(6, 1, 01600); shmat($gone, undef, 0); shmctl($gone, 0, 0); print "$$\\n"; <STDIN>"""
+    with site.start(name, 0, ["perl", "-e", holder]) as program:
+        pid = read_line(program.stdout).strip()
+        assert f"process {pid} held one" in refusal(site, "snapshot", name, folder, "--unlocked", "--wait", 3)
+        site.space("snapshot", name, folder)
+        assert "is in use" in refusal(site, "restore", folder)
+        program.communicate()
+    assert "is in use" in refusal(site, "restore", folder)
+    site.run(name, 1, ["ipcrm", "--all"])
+    assert restore_once_free(site, folder).startswith("restored")
+    assert site.perl(name, 1, "print semctl(semget(5, 0, 0), 0, $_, 0), ' ' for 12, 11") == f"1 {pid} "
+    assert site.listed()[name]["segments"] == 0
+
+
+def test_a_copy_beside_the_original_needs_new_ids(site, name, folder):
+    site.space("create", name, "--limit", "msgmni=2")
+    queue = site.perl(name, 0, f"{MAKE}; msgsnd(msgget(0x5EED, 0), pack('qa*', 1, 'text'), 0)")
+    site.space("snapshot", name, folder)
+    assert "--renumber" in refusal(site, "restore", folder, "--as", "twin")
+    assert "new ids: 1" in restore_once_free(site, folder, "--as", "twin", "--renumber")
+    assert site.perl("twin", 1, FIND) != queue
+    script = "msgrcv(msgget(0x5EED, 0), $got, 9, 0, 0); $n++ while defined msgget(0, 0600); print substr($got, 8), $n"
+    assert [site.perl(space, 1, script) for space in ("twin", name)] == ["text1"] * 2
+
+
+@pytest.mark.parametrize("space", ["default", "damaged"])
+def test_a_damaged_snapshot_leaves_nothing(site, folder, space):
+    def used():
+        return sum(node["used_bytes"] for node in site.cluster.status()["memory"].values())
+
+    before = used()
+    site.run(space, 0, survey("load", 3))
+    site.space("snapshot", space, folder)
+    image = site.run(space, 1, survey("work")).stdout
+    site.run(space, 1, ["ipcrm", "--all"])
+    (part,) = folder.glob("keyspan-pages-*")
+    for file in (part, folder / MAIN):
+        whole = file.read_bytes()
+        for damaged, complaint in [
+            (whole[:-16], "is cut short"),
+            (whole[:-30] + bytes([whole[-30] ^ 1]) + whole[-29:], "is damaged"),
+            (whole + b"x", "goes on after its end"),
+            (whole[:16] + b"\2" + whole[17:], "has format 2"),
+        ]:
+            file.write_bytes(damaged)
+            assert complaint in restore_once_free(site, folder)
+            eventually(lambda: not site.objects(space) and used() <= before)
+        file.write_bytes(whole)
+    assert restore_once_free(site, folder).startswith("restored")
+    assert site.run(space, 2, survey("work")).stdout == image
+
+
+def test_a_forged_snapshot_gives_a_user_nothing(site, name, folder):
+    site.space("cap", "--user", ADA, "--limit", "msgmnb=16384")
+    site.perl(name, 0, f"{MAKE}; shmwrite(shmget(1, 8192, 01600), 'x', 5000, 1)", user=ADA)
+    assert "another user's" in refusal(site, "snapshot", name, folder.with_name("bobs"), user=BOB)
+    assert "only root" in refusal(site, "snapshot", "default", folder, user=ADA)
+    assert "Permission denied" in refusal(site, "snapshot", name, site.cluster.directory / "saved", user=ADA)
+    site.space("snapshot", name, folder, user=ADA)
+    site.perl(name, 0, "msgget(0, 0600)")
+    assert "may not read" in refusal(site, "snapshot", name, folder, user=ADA)
+    site.space("remove", name)
+
+    genuine = (folder / MAIN).read_bytes()
+    space, queue, segment = 1, 3, 5
+    for change, complaint in [
+        (with_field(space, 9 + len(name), BOB), "only root may make a space for another user"),
+        (with_field(queue, 20, 0), "another user or group created"),
+        (with_field(queue, 24, 0), "another user or group created"),
+        (with_field(queue, 4, 99), "does not go with its key"),
+        (with_field(queue, 28, 0o1600), "impossible mode"),
+        (with_field(queue, 40, 1 << 30), "larger than msgmnb"),
+        (with_field(segment, 48, 4096), "beyond their segment"),
+    ]:
+        forge(folder / MAIN, change)
+        assert complaint in restore_once_free(site, folder, user=ADA)
+        assert name not in site.listed()
+        (folder / MAIN).write_bytes(genuine)
+    assert "--trust" in refusal(site, "restore", folder)
+    assert "default space" in refusal(site, "restore", folder, "--as", "default", user=ADA)
+    assert restore_once_free(site, folder, user=ADA).startswith("restored")
+    assert site.perl(name, 1, "shmread(shmget(1, 0, 0), $got, 5000, 1); print $got", user=ADA) == "x"
+
+
+def test_a_full_disk_spares_the_earlier_snapshot_and_the_cluster(site, name, folder):
+    folder.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4m", "small", folder], check=True)
+    try:
+        site.perl(name, 0, "shmwrite(shmget(1, 30 << 20, 01600), 'x', 0, 1)")
+        site.space("snapshot", name, folder)
+        earlier = {file: file.read_bytes() for file in folder.iterdir()}
+        site.perl(name, 0, "shmwrite(shmget(1, 0, 0), 'y' x (30 << 20), 0, 30 << 20)")
+        assert "No space left on device" in refusal(site, "snapshot", name, folder)
+        assert "No space left on device" in site.cluster.keyspan("shutdown", "--save", folder, check=False).stderr
+        assert {file: file.read_bytes() for file in folder.iterdir()} == earlier
+        site.perl(name, 1, "shmwrite(shmget(1, 0, 0), 'z', 0, 1) or die; shmctl(shmget(1, 0, 0), 0, 0)")
+        site.space("snapshot", name, folder)
+        assert not list(folder.glob("keyspan-pages-*"))
+    finally:
+        subprocess.run(["umount", "--lazy", folder], check=True)
+
+
+def test_a_crash_in_a_restore_leaves_nothing(tmp_path):
+    folder = tmp_path / "saved"
+    for site in open_site(5):
+        site.run(None, 0, survey("load", 3))
+        site.space("snapshot", "default", folder)
+        image = site.run(None, 1, survey("work")).stdout
+        site.run(None, 1, ["ipcrm", "--all"])
+        with socket.socket(socket.AF_UNIX) as agent:
+            agent.connect(str(site.cluster.directory / "node4/run/snapshots.sock"))
+            for record in records_of(folder / MAIN):
+                if record[0] in range(1, 6):  # the space and its objects, each in an admin::Restore
+                    agent.sendall(struct.pack("<II", len(record) + 5, 3) + record + b"\0")
+                    agent.recv(4096)
+            assert len(site.objects("default")) == 5
+            site.cluster.drill("crash", 4)
+        assert site.perl(None, 0, "msgget(0, 0600) // die; print 'made'") == "made"
+        eventually(lambda: len(site.objects("default")) == 1)
+        site.run(None, 1, ["ipcrm", "--all"])
+        site.space("restore", folder)
+        assert site.run(None, 2, survey("work")).stdout == image
