@@ -175,6 +175,23 @@ HABITS = {
                         lambda: os.dup2(out, 0))
             os.write(into, way.encode()); wait(pid)
     """,
+    "a_user_opens_dev_stdout": """
+        os.setuid(4321)
+        out, into = os.pipe()
+        wait(start("os.system('echo mine >/dev/stdout')", lambda: os.dup2(into, 1))); os.close(into)
+        say(read_all(out))
+    """,
+    "signals_during_the_start": """
+        import random
+        os.makedirs("other", exist_ok=True); os.system("ln -sf /bin/sleep other/worker")
+        wait(start(""))
+        for number in (SIGKILL, SIGTERM, SIGSTOP, SIGTSTP) * 5:
+            pid = os.posix_spawn("other/worker", ["sleep", "600"], os.environ, setpgroup=0)
+            time.sleep(random.random() ** 2 / 20)
+            target = random.choice([pid, -pid])
+            os.kill(target, number); say(status := wait(pid, os.WUNTRACED))
+            if os.WIFSTOPPED(status): os.kill(target, SIGCONT); os.kill(target, SIGTERM); say(wait(pid))
+    """,
     "a_close_is_seen_before_the_end": """
         out, into = pipe()
         pid = start(f"os.write({into}, b'all'); os.close({into}); pause()")

@@ -6,7 +6,7 @@ import signal
 from pathlib import Path
 
 import pytest
-from jobs import SpreadCluster, master
+from jobs import SpreadCluster, master, places
 from localcluster import BIN, BareKernel, eventually
 
 WORKERS = 8
@@ -66,6 +66,36 @@ def test_a_lost_nodes_workers_look_killed_once_it_is_expelled(folder, fault):
         (folder / "hold").unlink()
         assert job.stdout.read().splitlines() == ["died 9", image]
         assert job.wait(120) == 0
+
+
+def test_a_worker_that_is_killed_behind_a_cut_is_reaped_only_at_the_expulsion(folder):
+    with SpreadCluster(nodes=4) as cluster:
+        job = cluster.start_job(master("""
+            pid = start_ready("ready(); pause()"); say("up")
+            while not os.path.exists("go"): time.sleep(.01)
+            if not os.fork(): os._exit(os.kill(pid, SIGKILL) or 0)
+            say(wait(pid))
+        """), "--nodes", "node3")
+        assert job.stdout.readline() == "up\n"
+        before = state_of(cluster, "node3")["incarnation"]
+        cluster.drill("cut", 3)
+        (folder / "go").touch()
+        assert job.stdout.readline() == "9\n"
+        assert state_of(cluster, "node3")["incarnation"] != before
+
+
+def test_a_drain_waits_for_its_workers_and_takes_no_more(folder):
+    with SpreadCluster(nodes=4) as cluster:
+        job = cluster.start_job(master("""
+            pid = start_ready("ready()\\nwhile not os.path.exists('go'): time.sleep(.01)"); say("up")
+            say(wait(pid)); wait(start(""))
+        """), "--nodes", "node3")
+        assert job.stdout.readline() == "up\n"
+        cluster.keyspan("drain", "--node", 3, "--no-wait")
+        eventually(lambda: state_of(cluster, "node3")["state"] == "draining")
+        (folder / "go").touch()
+        status, message = job.stdout.read().splitlines()
+        assert status == "0" and "takes workers" in message and places(folder) == ["away", "home"]
 
 
 FAMILIES = master("""

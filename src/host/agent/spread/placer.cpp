@@ -5,7 +5,10 @@
 namespace keyspan::agent {
 namespace {
 
-constexpr Duration kLoadsLast = 1s;
+// Loads are asked for again once they are a little old, but a worker waits only for those that are much
+// older.
+constexpr Duration kRefreshAfter = 1s;
+constexpr Duration kLoadsLast = 2s;
 
 // A node that has not answered by then is taken to be as it last was, or idle.
 constexpr Duration kPatience = 500ms;
@@ -19,15 +22,16 @@ int count_in(const Map& counts, const typename Map::key_type& key) {
 }  // namespace
 
 void Placer::when_informed(std::function<void()> done) {
-  if (clock_.now() < informed_until_) return done();
-  waiting_.push_back(std::move(done));
-  if (waiting_.size() > 1) return;
+  const bool is_due = clock_.now() >= informed_until_ - (kLoadsLast - kRefreshAfter);
+  clock_.now() < informed_until_ ? done() : waiting_.push_back(std::move(done));
+  if (!is_due || std::exchange(is_asking_, true)) return;
   const auto on_answers = [this, alive = std::weak_ptr(counts_)](const Broadcast::Json& answers) {
     if (alive.expired()) return;
     std::erase_if(other_loads_, [&](const auto& entry) { return node_.map().find(entry.first) == nullptr; });
     for (const Broadcast::Json& answer : answers) {
       if (answer.contains("load")) other_loads_[answer.at("id")] = answer.at("load");
     }
+    is_asking_ = false;
     informed_until_ = clock_.now() + kLoadsLast;
     for (const std::function<void()>& waiter : std::exchange(waiting_, {})) waiter();
   };

@@ -50,6 +50,7 @@ class Placer {
   const std::shared_ptr<Counts> counts_ = std::make_shared<Counts>();
   std::map<NodeId, int> other_loads_;
   Time informed_until_;
+  bool is_asking_ = false;
   std::vector<std::function<void()>> waiting_;
   std::string last_list_;
   std::set<std::string, std::less<>> last_names_;

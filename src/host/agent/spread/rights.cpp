@@ -43,7 +43,8 @@ bool shares_namespace(pid_t process, const char* kind) {
 
 void check_confinement(const programs::Peer& peer, const std::string& status) {
   const pid_t process = peer.ids.pid;
-  const std::string own = os::read_proc(getpid(), "status");
+  static std::string own;  // what is compared here never changes
+  if (own.empty()) own = os::read_proc(getpid(), "status");
   const auto is_all = [&](const char* name, uint32_t id) {
     return field_of(status, name) == fmt::format("{0}\t{0}\t{0}\t{0}", id);
   };

@@ -156,6 +156,8 @@ std::vector<os::Fd> Runner::make_pipes() {
     if (file.way == OpenFile::Way::Reopen) continue;
     std::array<int, 2> ends{};
     os::must(pipe2(ends.data(), O_CLOEXEC), "cannot make a pipe");
+    // Or else the worker could not open /dev/stdout.
+    os::must(fchown(ends[0], launch_.rights.uid, launch_.rights.gid), "cannot give a pipe to its user");
     workers_ends[stream] = os::Fd(ends[file.is_input() ? 0 : 1]);
     if (file.is_input()) {
       streams_.add_sink(stream, os::Fd(ends[1]));

@@ -123,8 +123,7 @@ Way way_of_pipe(const OpenFile& file, const std::vector<OpenFile>& all, const Pl
   if (!has_name &&
       !is_shared(file.descriptors[0], plan, file.descriptors[0] == STDIN_FILENO || !is_left_over))
     return Way::Input;
-  if ((file.flags & O_NONBLOCK) != 0) refuse(file, "a non-blocking pipe that other processes may read too");
-  if (!is_left_over && !plan.loose_files)
+  if (!plan.loose_files && (!is_left_over || (file.flags & O_NONBLOCK) != 0))
     refuse(file, "a pipe that other processes may read too. If it never polls it, add --loose-files");
   return Way::InputOnDemand;
 }
