@@ -66,6 +66,22 @@ class PageCourse : public Stage {
     return hops + change(process, lock, 1);
   }
 
+  // Writes a slab that its code proves, at 10 pages a millisecond. Gives the longest wait after its first
+  // page.
+  Task sweep(Process& process, pages::PageRange slab, std::optional<Duration>& waited) {
+    Duration longest{};
+    for (PageIndex page = slab.first; page < slab.end(); ++page) {
+      process.set_bound_writes({{page, slab.end() - page}});
+      const Instant began = sim.now();
+      char* bytes = co_await process.touch(segment_, page, pages::Access::Write);
+      count_write(bytes, page);
+      if (page > slab.first) longest = std::max(longest, sim.now() - began);
+      co_await process.sleep(100us);
+    }
+    process.set_bound_writes({});
+    waited = longest;
+  }
+
   void repeat_for(Duration time, const Action& step) {
     for (const Instant end = sim.now() + time; sim.now() < end;) step();
   }
@@ -96,9 +112,14 @@ class PageCourse : public Stage {
 
   int64_t touch(Process& process, PageIndex page, pages::Access access) {
     return hops_of(process.touch(segment_, page, access), [&](char* bytes) {
-      expect(bytes != nullptr && *bytes == writes_[page]);
-      if (access == pages::Access::Write) *bytes = writes_[page] = static_cast<char>(*bytes % 100 + 1);
+      access == pages::Access::Write ? count_write(bytes, page) : check_count(bytes, page);
     });
+  }
+
+  void check_count(const char* bytes, PageIndex page) { expect(bytes != nullptr && *bytes == writes_[page]); }
+  void count_write(char* bytes, PageIndex page) {
+    check_count(bytes, page);
+    *bytes = writes_[page] = static_cast<char>(*bytes % 100 + 1);
   }
 
   SegmentInfo segment_;
@@ -140,6 +161,35 @@ void unsaved_page_comes_in_three_hops(Simulation& sim) {
   s.repeat_for(2s, [&] { s.write_under_lock(writer, lock, page); });
   expect_hops(3, &PageCourse::read, page + 120);
   expect_hops(3, &PageCourse::write, page + 200);
+}
+
+constexpr int kSweeps = 4;
+
+Task sweep_every_second(PageCourse& s, Process& process, pages::PageRange slab, Instant start, int32_t set,
+                        std::optional<Duration>& last_wait) {
+  for (int step = 1; step <= kSweeps; ++step) {
+    co_await process.sleep(start + step * 1s - s.sim.now());
+    std::optional<Duration> waited;
+    co_await s.sweep(process, slab, step == kSweeps ? last_wait : waited);
+    co_await process.call(operate(set, op(0, 1)));
+  }
+}
+
+// Two slabs share a page. It is the last of the rank that starts a little sooner, and the first of the other.
+void slab_edge_costs_no_wait(Simulation& sim) {
+  PageCourse s(sim);
+  const int32_t set = s.make_set(*s.processes[0], 0);
+  const auto size = static_cast<PageIndex>(sim.random().one_of({600, 700, 1100}));
+  const Duration lag = sim.random().between(1ms, 6ms);
+  std::array<std::optional<Duration>, 2> waited;
+  for (const int rank : {0, 1}) {
+    s.processes[8 + rank]->run([&, rank, start = sim.now() + rank * lag](Process& self) {
+      return sweep_every_second(s, self, {rank * size, size + 1}, start, set, waited[rank]);
+    });
+  }
+  s.await([&] { return waited[0] && waited[1]; });
+  sim.require(*waited[0] + *waited[1] < kHop, "they waited {} and {} hops", *waited[0] / kHop,
+              *waited[1] / kHop);
 }
 
 void move_stalls_one_write_briefly(Simulation& sim) {
@@ -231,6 +281,7 @@ std::vector<Scenario> page_hop_scenarios() {
   return {
       {"lock-write-unlock-takes-four-round-trips", lock_write_unlock_takes_four_round_trips},
       {"unsaved-page-comes-in-three-hops", unsaved_page_comes_in_three_hops},
+      {"slab-edge-costs-no-wait", slab_edge_costs_no_wait},
       {"move-stalls-one-write-briefly", move_stalls_one_write_briefly},
       {"equal-writers-move-a-head-once", equal_writers_move_a_head_once},
       {"crowd-of-writers-moves-nothing", crowd_of_writers_moves_nothing},
