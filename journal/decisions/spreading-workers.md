@@ -27,7 +27,8 @@ The stand-in blocks everything and passes it on. That alone is too late: after `
 So on a node that has spread anything, `kill` then asks the agent to *flush* the stand-ins that it may have hit, and returns when their workers have the signal. Routing a worker's pid straight to its host would have needed a second way for groups.
 
 - Nothing in a signal says whether it was for the group, which decides whether the worker's children get it. Each stand-in has a witness, as `keyspan run` does. So a worker takes two pids at its origin.
-- SIGKILL is seen as the stand-in's exit begins. The agent holds that exit until the guest has been reaped, or its node expelled.
+- A SIGKILL that names the worker, from inside Keyspan, goes to the guest alone. At first it killed the stand-in, which lost output whose `write` had returned, and took the worker's children along.
+  Any other SIGKILL is seen as the stand-in's exit begins. The agent holds that exit until the guest has been reaped, or its node expelled.
 - Nothing reports SIGSTOP. The agent looks every 2 ms while a flush waits, and otherwise at 64 stand-ins every 100 ms.
 - A relay cannot take a guest's pid at the origin, since the stand-in has it. So the stand-in sends its worker's signals there, and `si_pid` is right.
 - The guest's process group is led by a zombie child of the runner. If the guest led it, its `setsid` would fail, and if the runner were in it, root's SIGSTOP would stop the runner.
@@ -46,9 +47,27 @@ Each guest has its own cgroup, which the runner kills when the stand-in has gone
 ## Rights
 The origin's agent reads them from the kernel, since any process can connect to its socket. A guest descends from an agent, so it would shed any confinement of its caller's. The agent therefore compares the caller with itself:
 root, mounts, user and network namespaces, `no_new_privs`, the number of seccomp filters, capabilities and the security label. Limits come from `/proc/PID/limits`, which needs no capability.
-Other local clusters' `/dev/shm` mounts come and go, and made a tenth of the benchmark's workers stay, so those are left out.
+Other local clusters' `/dev/shm` mounts come and go, and made some of the benchmark's workers stay, so those are left out.
 
 With `spread = "slurm"`, the host looks for the worker's key space in the notes that Slurm's prolog leaves. That asks no Slurm daemon, and only the job's owner can enter that space.
+
+## Measured
+All on 3 cores of a machine at a load of 50 to 80, one run each, with `bench/spread`. A start lasts until every worker has attached the segment. "One node" is the same suite under Keyspan without `--spread`.
+
+| Workers, nodes | Kernel | One node | Spread |
+|---|---|---|---|
+| 300, 15, under `perf`, first version (two runs) | 0.29, 0.38 s | 3.8, 4.5 s | 10.0, 9.9 s |
+| the same with Abseil linked statically, and loads refreshed in the background | 0.18 s | 5.5 s | 7.5 s |
+| 900, 30 | 0.53 s | 6.5 s | 22.8 s |
+
+The static link took the stand-in and the runner from 32 to 19 ms of processor time for each worker. The refresh was not timed by itself.
+The cores were saturated, so 900 workers cost about 68 processor seconds, or 2.1 s on 32 cores if it all ran in parallel. It does not: the origin's agent took 6 ms a worker, and its tracer 2 ms.
+At that speed the agent alone needs 5.5 s. So the goal of 900 workers on 150 nodes in 5 s is in doubt until it is run on 32 idle cores.
+
+The largest single cost is now 9 to 11 ms in each guest's tracer, which decodes libc at the first `shmat`. One tracer for a job's guests on a node, or a cache in the run directory, would end that.
+One forwarded pipe carried 76 MB/s.
+
+Earthworm's `startstop` ran `tankplayer` and `sniffwave` on two other nodes, with `--loose-files`. `restart` replaced the module and left one writer, `pau` ended everything, and all 600 packets matched the kernel's run.
 
 ## Tests
 `tests/spread`. Each habit runs on the bare kernel first, and must print the same with every worker on another node. All ran on local clusters, so no test has met NFS, real Slurm or a second kernel.

@@ -192,6 +192,16 @@ HABITS = {
             os.kill(target, number); say(status := wait(pid, os.WUNTRACED))
             if os.WIFSTOPPED(status): os.kill(target, SIGCONT); os.kill(target, SIGTERM); say(wait(pid))
     """,
+    "a_killed_worker_leaves_its_output_and_its_child": """
+        gate = libc.semget(0, 1, 0o600)
+        out, into = pipe()
+        pid = start_ready(f'''
+        if not os.fork(): semop({gate}, -1); os._exit(os.write({into}, b'child'))
+        os.write({into}, bytes(50000)); ready(); pause()''')
+        os.close(into); os.kill(pid, SIGKILL)
+        say(wait(pid)); semop(gate, 1)
+        say(len(read_all(out)), libc.semctl(gate, 0, 0))
+    """,
     "a_close_is_seen_before_the_end": """
         out, into = pipe()
         pid = start(f"os.write({into}, b'all'); os.close({into}); pause()")

@@ -17,4 +17,8 @@ inline constexpr int64_t kStandInsGroup = 1;
 // With this value it sends nothing, but waits until the workers have what was sent to their stand-ins.
 inline constexpr int64_t kFlushStandIns = 2;
 
+// With this value, SIGKILL goes to the worker of a stand-in, which can then pass on its last output. Any
+// other target gives ESRCH.
+inline constexpr int64_t kWorkerOnly = 3;
+
 }  // namespace keyspan::spread

@@ -185,8 +185,7 @@ void Agent::serve(PidRange pids) {
   server_->set_device_finder(std::bind_front(&devices::Translator::translate, devices_.get()));
   server_->set_signal_router([this](const programs::Signal& signal, std::function<void(int)> done) {
     if (ProgramSearch::is_request(signal)) return diagnosis_.program_search().ask(signal, done);
-    if (Spreader::is_flush(signal))
-      return spreader_->flush(signal.target, signal.sender, [done] { done(0); });
+    if (spreader_->serve(signal, done)) return;
     remote_kill_.send(signal, std::move(done));
   });
   listings_ = std::make_unique<listings::Folder>(loop_, *node_.caller(), run_dir_, space_of);

@@ -38,23 +38,26 @@ void Placer::when_informed(std::function<void()> done) {
   broadcast_.ask({{"command", "load"}, {"user", 0}, {"asker", node_.id()}}, kPatience, on_answers);
 }
 
-Origin Placer::choose(const spread::Plan& plan, const std::set<NodeId>& tried) {
+std::optional<Origin> Placer::choose(const spread::Plan& plan, const std::set<NodeId>& tried) {
   std::optional<Origin> best;
   std::pair<int, bool> least;
   bool any_full = false;
+  bool any_suspected = false;
   for (const auto& [id, member] : node_.map().members) {
     const int others = count_in(other_loads_, id);
-    if (member.incarnation == kNoIncarnation || !member.stays() || others == kTakesNone ||
+    if (member.incarnation == kNoIncarnation || member.draining || others == kTakesNone ||
         !is_listed(plan, member.name))
       continue;
     any_full |= is_full(plan, id);
     // Of equals, this node comes last, since it also has the workers' parent and stand-ins.
     const std::pair load(others + count_in(counts_->of_origin, {id, node_.id()}), id == node_.id());
     if (is_full(plan, id) || tried.contains(id) || (best && load >= least)) continue;
+    any_suspected |= member.suspected;
+    if (member.suspected) continue;
     best = {member.incarnation, id};
     least = load;
   }
-  if (best) return *best;
+  if (best || any_suspected) return best;
   if (any_full)
     throw std::runtime_error(
         fmt::format("every node has as many of its job's workers as --per-node {} allows", plan.per_node));

@@ -23,8 +23,9 @@ class Placer {
   // Calls `done` once the loads are recent, unless the placer is destroyed first.
   void when_informed(std::function<void()> done);
 
-  // The least loaded node that the plan allows, this one included. Throws why there is none.
-  Origin choose(const spread::Plan& plan, const std::set<NodeId>& tried);
+  // The least loaded node that the plan allows, this one included. Nothing if all of those are suspected,
+  // which soon ends one way or the other. Throws why there is none at all.
+  std::optional<Origin> choose(const spread::Plan& plan, const std::set<NodeId>& tried);
 
   Place take(uint64_t job, NodeId node);
 

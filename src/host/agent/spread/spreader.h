@@ -19,13 +19,8 @@ class Spreader final : os::Task {
   // Takes the place of on_peer_message on a node that does not serve.
   static void refuse(node::Node& node, NodeId from, const Bytes& peer_message);
 
-  // Whether a kill only asks for flush(); see spread::kFlushStandIns.
-  static bool is_flush(const programs::Signal& signal);
-
-  // Calls `done` once the workers have what the kernel has sent to their stand-ins.
-  void flush(int32_t target, int32_t sender, std::function<void()> done) {
-    stand_ins_.flush_signals(target, sender, std::move(done));
-  }
+  // Serves a kill that is about this node's stand-ins; see abi/spread_marks.h. False for any other.
+  bool serve(const programs::Signal& signal, const std::function<void(int error)>& done);
 
   // As Server::deliver, for a signal that may be from a spread worker, or for one.
   void deliver(const programs::Signal& signal, const std::function<void(int error)>& done);

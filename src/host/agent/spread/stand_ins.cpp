@@ -138,8 +138,10 @@ void StandIns::vet(Worker& worker) {
 void StandIns::place(Worker& worker) {
   if (worker.is_leaving || !worker.channel) return;
   try {
-    const Origin host = placer_.choose(worker.plan, worker.tried);
-    if (host.node == context_.self.node) return keep_here(worker, "");
+    const std::optional<Origin> host = placer_.choose(worker.plan, worker.tried);
+    worker.awaits_node = !host;
+    if (!host) return;
+    if (host->node == context_.self.node) return keep_here(worker, "");
     worker.host = host;
   } catch (const std::runtime_error& error) {
     return keep_here(worker, error.what());
@@ -208,6 +210,7 @@ void StandIns::leave_host(Worker& worker) {
 void StandIns::on_map_changed() {
   for (auto next = workers_.begin(); next != workers_.end();) {
     Worker& worker = next++->second;
+    if (std::exchange(worker.awaits_node, false)) place(worker);
     if (worker.host && context_.node.map().standing(*worker.host) == Standing::Expelled)
       on_ended(worker, {SIGKILL});
   }

@@ -22,12 +22,15 @@ class StandIns final : programs::ProcessObserver {
   // stand-ins among them have the signal too.
   void flush_signals(int32_t target, int32_t sender, std::function<void()> done);
 
+  // False unless this is a SIGKILL for a running worker, from one who may send it.
+  bool kill_worker(const programs::Signal& signal, std::function<void()> done);
+
   // Sends a signal that a worker has addressed to this node. False if it is not for a stand-in to send.
   bool send_for_worker(const programs::Signal& signal,
                        const std::function<void(int error, int32_t target, int32_t sender)>& done);
 
   void poll(Time now);
-  Time next_look() const { return by_pid_.empty() ? kNever : next_look_; }
+  Time next_look() const { return by_pid_.empty() && doomed_.empty() ? kNever : next_look_; }
 
   // Of the workers that run elsewhere.
   size_t size() const { return by_pid_.size(); }
@@ -69,6 +72,7 @@ class StandIns final : programs::ProcessObserver {
     programs::ExitHold exit;
     uint64_t continues = 0;
     bool has_asked = false;
+    bool awaits_node = false;
     bool is_stopped = false;
     bool is_leaving = false;
   };
@@ -108,6 +112,7 @@ class StandIns final : programs::ProcessObserver {
   std::map<programs::ProcessId, Worker*> by_process_;
   std::map<int32_t, Worker*> by_pid_;  // those that run elsewhere
   std::deque<int32_t> flushing_;
+  std::map<programs::ProcessId, Time> doomed_;  // stand-ins of killed workers, and when to kill them too
   std::set<std::pair<uint64_t, size_t>> told_;  // jobs, and hashes of reasons
   uint64_t last_number_ = 0;
   ino_t checked_mounts_ = 0;

@@ -19,6 +19,14 @@ constexpr size_t kLooksAtATime = 64;
 // A stand-in is its user's process, and must not be able to hold root's kill for ever.
 constexpr Duration kFlushPatience = 30s;
 
+// For a killed worker's stand-in to write its output and end.
+constexpr Duration kLastWordsPatience = 10s;
+
+bool may_send(const programs::Signal& signal, const programs::Identity& target) {
+  const uid_t user = target.subject.credentials.uid;
+  return user == signal.real_uid || user == signal.effective_uid || signal.cap_kill;
+}
+
 bool is_stopped(pid_t process) { return os::ProcStat(process).state() == 'T'; }
 
 bool is_due(uint64_t signals, int signal) { return (signals >> (signal - 1) & 1) != 0; }
@@ -52,6 +60,15 @@ void StandIns::flush_signals(int32_t target, int32_t sender, std::function<void(
   }
 }
 
+bool StandIns::kill_worker(const programs::Signal& signal, std::function<void()> done) {
+  if (signal.number != SIGKILL || !contains(signal.target)) return false;
+  Worker& worker = *by_pid_[signal.target];
+  if (worker.launch || worker.is_leaving || !may_send(signal, worker.who)) return false;
+  doomed_.emplace(worker.who.process, context_.loop.turn_time() + kLastWordsPatience);
+  deliver(worker, {spread::Signal{SIGKILL}, afterwards(std::move(done))});
+  return true;
+}
+
 bool StandIns::send_for_worker(const programs::Signal& signal,
                                const std::function<void(int, int32_t, int32_t)>& done) {
   const bool for_group = !signal.queued && signal.value == spread::kStandInsGroup;
@@ -59,10 +76,8 @@ bool StandIns::send_for_worker(const programs::Signal& signal,
   const int32_t target = for_group ? 0 : signal.target;
   Worker* worker = by_pid_.contains(sender) ? by_pid_[sender] : nullptr;
   if (worker == nullptr && !for_group) return false;
-  const uid_t user = worker != nullptr ? worker->who.subject.credentials.uid : 0;
-  const bool may_ask =
-      sender == signal.sender || user == signal.real_uid || user == signal.effective_uid || signal.cap_kill;
-  if (worker == nullptr || !worker->channel || worker->is_leaving || !may_ask) {
+  if (worker == nullptr || !worker->channel || worker->is_leaving ||
+      (sender != signal.sender && !may_send(signal, worker->who))) {
     done(ESRCH, target, sender);
   } else {
     worker->kills.emplace_back([=, this](int error) {
@@ -180,6 +195,11 @@ void StandIns::poll(Time now) {
     swept_ = pid;
     look_for_stop(*worker);
   }
+  std::erase_if(doomed_, [&](const auto& entry) {
+    const auto found = by_process_.find(entry.first);
+    if (found != by_process_.end() && now >= entry.second) os::send_signal(found->second->who.pidfd, SIGKILL);
+    return found == by_process_.end() || now >= entry.second;
+  });
   if (now >= next_sweep_) next_sweep_ = now + kSweepInterval;
   next_look_ = flushing_.empty() ? next_sweep_ : now + kLookInterval;
 }

@@ -71,6 +71,8 @@ long doubt_absence(long result) {
 
 // On Linux a thread that has been sent a signal that ends or stops it is no waiter.
 long kill_here(pid_t pid, int signal) {
+  if (signal == SIGKILL && pid > 0 && may_have_spread() && ask_to_kill(pid, signal, spread::kWorkerOnly) == 0)
+    return 0;
   const long result = marked(SYS_kill, pid, signal);
   if (result == 0 && signal != 0 && pid != raw(SYS_getpid) && may_have_spread())
     ask_to_kill(pid, signal, spread::kFlushStandIns);
