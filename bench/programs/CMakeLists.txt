@@ -25,7 +25,7 @@ function(plain_program library source)
   add_dependencies(programs program_${name})
 endfunction()
 
-foreach(name transpose inversion table ring slab first_reads ping_pong contention)
+foreach(name transpose inversion table ring slab scatter scratch first_reads ping_pong contention)
   plain_program(ipc ${name}.c)
 endforeach()
 plain_program(ipc stencil.c wave.c)

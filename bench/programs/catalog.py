@@ -38,6 +38,11 @@ SMALL = [
     Program("reads-at-random", "first_reads random", pair=(0, 1), against="reads-in-order"),
     Program("ping-pong", "ping_pong", pair=(0, 1)),
 ]
+SCATTER = [
+    Program("scatter-alone", "scatter alone", pair=(0, 0)),
+    Program("scatter-beside-calls", "scatter beside-calls", pair=(0, 0), against="scatter-alone"),
+    Program("scatter-reporting", "scatter reporting", pair=(0, 0), against="scatter-alone"),
+]
 CALLS = [
     *(Program(f"calls-{row}", f"calls {row}") for row in ("master", "full-queue")),
     *(Program(f"calls-{row}", f"calls {row}", pair=(0, 1)) for row in ("request", "lock", "lock-write")),
@@ -47,9 +52,10 @@ CALLS = [
     *(Program(f"calls-{row}", f"calls {row}") for row in ("create", "create-private", "set-up", "open")),
 ]
 CONTENTION = [Program(f"contention-{case}", f"contention {case}") for case in ("record", "locks", "mixed")]
+SCRATCH = [Program(f"scratch-{layout}", f"scratch {layout}") for layout in ("aligned", "packed")]
 HELD_OUT = [Program(source.stem, source.stem) for source in sorted(HERE.glob("held_out/*.[cf]*"))]
 EVERY = SUITE + SMALL + HELD_OUT
-SETS = {"suite": SUITE, "small": SMALL, "all": SUITE + SMALL + CONTENTION, "calls": CALLS}
+SETS = {"suite": SUITE, "small": SMALL + SCATTER, "all": SUITE + SMALL + SCATTER + SCRATCH + CONTENTION, "calls": CALLS}
 TRIPS = Program("trips", "link_tcp trips", pair=(0, 1))
 PAIRS = Program("pairs", "pairs_tcp", per_node=1)
 STREAM = Program("stream", "link_tcp stream", pair=(0, 1))

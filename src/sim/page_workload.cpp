@@ -37,6 +37,7 @@ class PageWorkload final : public Workload {
         page_count_(random_.one_of({1, 3, 8, 40, 700})),
         hammering_(random_.one_of({0, 10, 60})),
         iterating_(random_.one_of({0, 20})),
+        computing_(random_.one_of({0, 10, 30})),
         asked_saves_(random_.one_of({0, 0, 0, 0, kAskStrictSaves, kAskLazySaves})),
         lazy_(asked_saves_ == 0 ? !cluster.blueprint().settings.pages.strict_saves
                                 : asked_saves_ == kAskLazySaves),
@@ -94,6 +95,7 @@ class PageWorkload final : public Workload {
       if (writes && random_.percent(10))
         co_await publish(process, attached.segment, operate(set_, op(0, 1, SEM_UNDO)));
       if (writes && random_.percent(iterating_)) co_await iterate(process, attached.segment, seat);
+      if (writes && !lazy_ && random_.percent(computing_)) co_await release_beside(process);
     }
   }
 
@@ -122,6 +124,9 @@ class PageWorkload final : public Workload {
     std::map<PageIndex, Instant> pages;  // written, or tried, since they were last safe; and when last
     std::set<PageIndex> ever;
     std::optional<SegmentInfo> other;
+    std::map<PageIndex, Instant> stored;  // when last
+    Instant seen{};                       // another process may have seen its stores up to then
+    Instant access_began{};               // a remote execution may miss any later store
     Instant last_write{};
     bool trying = false;
     bool returned = false;  // its node has handed its pages back
@@ -157,6 +162,7 @@ class PageWorkload final : public Workload {
 
   void begin_access(const Process& process, PageIndex page, Access access) {
     Writer& writer = writers_[&process];
+    writer.access_began = sim_.now();
     writer.bound.begin(page, access, sim_.now(), writer.at_risk);
     if (access == Access::Write) try_write(process, page);
   }
@@ -173,11 +179,18 @@ class PageWorkload final : public Workload {
   void end_access(const Process& process, PageIndex page, Access access, bool worked) {
     Writer& writer = writers_.at(&process);
     writer.bound.end(sim_.now());
+    for (auto& [other, author] : writers_) {
+      const auto stored = author.stored.find(page);
+      if (worked && other != &process && stored != author.stored.end() &&
+          stored->second < writer.access_began)
+        author.seen = std::max(author.seen, stored->second);
+    }
     if (access == Access::Read) return;
     writer.last_write = sim_.now();
     writer.trying = false;
     writer.pages[page] = sim_.now();
     if (!worked) return;
+    writer.stored[page] = sim_.now();
     Authors& authors = authors_.at(page);
     authors.trying.erase(&process);
     const NodeId node = process.programs().agent().id();
@@ -220,13 +233,15 @@ class PageWorkload final : public Workload {
                    process.name(), word, page, words[i]);
     }
     if (access == Access::Read) co_return;
+    if (process.programs().agent().ram().is_mapped_beside(process.serial(), segment.id, page))
+      writers_.at(&process).seen = sim_.now();
     const size_t i = random_.below(words.size());
     words[i] = random_.percent(10) ? 0 : ++stores_;
     std::memcpy(bytes + kOffsets[i], &words[i], sizeof(words[i]));
     sim_.trace(Verbosity::Calls, "{} stores {} in page {}", process.name(), words[i], page);
   }
 
-  // A loop whose code proves, at each fault, which pages it has yet to write.
+  // A loop whose code proves, at each fault, which pages it has yet to write. A signal may end it early.
   Task write_rows(Process& process, SegmentInfo segment) {
     const uint64_t width = random_.between(1, random_.percent(5) ? 40 : 5);
     const uint64_t stride = width + random_.between(1, 20);
@@ -236,13 +251,56 @@ class PageWorkload final : public Workload {
       rows.push_back({first, std::min(width, page_count_ - first)});
       for (PageIndex page = first; page < rows.back().end(); ++page) try_write(process, page);
     }
-    while (!rows.empty()) {
+    const int signals = random_.one_of({0, 0, 30});
+    do {
       process.set_bound_writes(rows);
       co_await touch(process, segment, rows.front().first++, Access::Write);
       if (--rows.front().count == 0) rows.erase(rows.begin());
-    }
+    } while (!rows.empty() && !random_.percent(signals));
     process.set_bound_writes({});
+    if (!rows.empty()) co_await publish(process, segment, operate(set_, op(0, 1, SEM_UNDO)));
     check_risk(process.programs(), segment);
+  }
+
+  // A new process on the same node computes, while this one and a third release again and again.
+  Task release_beside(Process& process) {
+    const PageIndex first = random_.below(page_count_);
+    const uint64_t count = random_.percent(50) ? random_.between(2, 12) : 20;
+    const pages::PageRange area{first, std::min(count, page_count_ - first)};
+    Process& neighbour = process.programs().spawn();
+    neighbour.run([this, area](Process& self) { return compute(self, area); });
+    process.programs().spawn().run(
+        [this, area, &neighbour](Process& self) { return keep_releasing(self, neighbour, area); });
+    co_await keep_releasing(process, neighbour, area);
+  }
+
+  Task keep_releasing(Process& process, const Process& neighbour, pages::PageRange area) {
+    const sysv::Result attached = co_await process.call(attach(id_));
+    if (attached.value < 0) co_return unexpected(process, "pages: shmat", attached);
+    const int peeking = random_.one_of({0, 0, 30});
+    for (int left = 12; left > 0 && neighbour.alive(); --left) {
+      co_await process.sleep(random_.spread(100us, 10ms));
+      if (random_.percent(peeking))
+        co_await touch(process, attached.segment, area.first + random_.below(area.count), Access::Read);
+      co_await publish(process, attached.segment, operate(set_, op(0, 1, SEM_UNDO)));
+    }
+  }
+
+  // Sweeps an area, or stores to random pages of it, and now and then to one that other nodes use.
+  Task compute(Process& process, pages::PageRange area) {
+    const sysv::Result attached = co_await process.call(attach(id_));
+    if (attached.value < 0) co_return unexpected(process, "pages: shmat", attached);
+    const int talking = random_.one_of({0, 20, 100});
+    const int sweeping = random_.one_of({0, 30});
+    for (int left = random_.between(5, 30); left > 0; --left) {
+      for (PageIndex page = random_.percent(sweeping) ? area.first : area.end(); page < area.end(); ++page)
+        co_await touch(process, attached.segment, page, Access::Write);
+      const PageIndex page =
+          random_.percent(10) ? random_.below(3) * (page_count_ / 3) : area.first + random_.below(area.count);
+      co_await touch(process, attached.segment, page, Access::Write);
+      if (random_.percent(talking)) process.make_system_call();
+      co_await process.sleep(random_.spread(10us, 5ms));
+    }
   }
 
   // Real crashes are too rare to meet most mistakes, so one is rehearsed wherever a mistake would show.
@@ -288,22 +346,25 @@ class PageWorkload final : public Workload {
     if (!was_touched) KS_PROBE("sim: a page was lost that its writer had not asked for");
   }
 
-  // A releasing call. What the process wrote before it is then safe, or in a strict segment, what its node
-  // did.
+  // A releasing call. What the process wrote before it is then safe, or in a strict segment, what anybody on
+  // its node can know that its neighbours wrote.
   Task publish(Process& process, SegmentInfo segment, sysv::Request request) {
     Writer& writer = writers_[&process];
     if (writer.other && random_.percent(mixing_))
       co_await process.touch(*writer.other, random_.below(kOtherPages), Access::Write);
     writer.bound.release();
-    const Instant began = sim_.now();
+    std::map<const Process*, Instant> knowable;  // stores up to then
+    for (const auto& [other, neighbour] : writers_) {
+      if (!lazy_ && &other->programs() == &process.programs())
+        knowable[other] = std::min(std::max(neighbour.seen, other->last_system_call()), sim_.now() - 1ns);
+    }
     const sysv::Result result = co_await process.call(std::move(request));
     if (result.value != 0) co_return unexpected(process, "pages: a releasing semop", result);
     writer.at_risk.clear();
     writer.pages.clear();
-    for (auto& [other, neighbour] : writers_) {
-      if (!lazy_ && &other->programs() == &process.programs())
-        std::erase_if(neighbour.pages, [&](const auto& entry) { return entry.second < began; });
-    }
+    for (const auto& known : knowable)
+      std::erase_if(writers_.at(known.first).pages,
+                    [&](const auto& entry) { return entry.second <= known.second; });
     check_risk(process.programs(), segment);
   }
 
@@ -365,6 +426,7 @@ class PageWorkload final : public Workload {
   const PageIndex page_count_;
   const int hammering_;  // percent
   const int iterating_;
+  const int computing_;
   const int asked_saves_;
   const bool lazy_;
   const int mixing_;  // percent of releases that follow a write to the other segment

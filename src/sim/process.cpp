@@ -47,6 +47,7 @@ Pending<sysv::Result> Process::call(sysv::Request request, Interruption interrup
   return Pending<sysv::Result>([this, request = std::move(request), interruption](auto done) {
     KS_CHECK(!on_return_);
     on_return_ = std::move(done);
+    make_system_call();
     doing_ = sim_.traces(Verbosity::Events) ? describe(request) : "a call";
     if (!may_sleep(request)) held_up_since_ = sim_.now();
     sim_.trace(Verbosity::Calls, "{} calls {}", name(), doing_);
@@ -159,6 +160,7 @@ void Process::kill() {
   if (!alive()) return;
   sim_.trace(Verbosity::Calls, "{} ends", name());
   died_at_ = sim_.now();
+  make_system_call();
   for (const auto& [id, segment] : attachments_) programs_.agent().ram().unmap(serial(), segment.id);
   programs_.on_death(*this);
 }

@@ -46,6 +46,14 @@ class Process final : sysv::Waiter {
   void set_bound_writes(std::vector<pages::PageRange> ranges) { bound_writes_ = std::move(ranges); }
   const std::vector<pages::PageRange>& bound_writes() const { return bound_writes_; }
 
+  // Any system call, by which it may tell others of all that it has written. Its calls and its end count too.
+  void make_system_call() {
+    ++system_calls_;
+    last_system_call_ = sim_.now();
+  }
+  uint64_t system_calls() const { return system_calls_; }
+  Instant last_system_call() const { return last_system_call_; }
+
   // For its later calls. Unlike a real process, it may go from one to another.
   void set_space(sysv::KeySpaceId space) { subject_.credentials.space = space; }
 
@@ -98,6 +106,8 @@ class Process final : sysv::Waiter {
   std::optional<Task> task_;
   std::string doing_;
   Instant held_up_since_ = kEndOfTime;
+  uint64_t system_calls_ = 0;
+  Instant last_system_call_{};
 
   sysv::CallId call_ = 0;
   bool interrupted_ = false;

@@ -61,6 +61,7 @@ class Programs final : public Ram::Threads, sysv::Waiter, sysv::Lookout {
     return processes_[thread - 1]->bound_writes();
   }
   bool has_run(uint32_t thread) override { return !exists(thread) || processes_[thread - 1]->has_run(); }
+  uint64_t system_calls(uint32_t thread) override { return processes_[thread - 1]->system_calls(); }
   bool deaths_committed() override;
 
   void on_result(sysv::CallId /*call*/, sysv::Result /*result*/) override {}

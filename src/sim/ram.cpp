@@ -18,6 +18,11 @@ char* Ram::access(uint32_t thread, SegmentId segment, PageIndex index, Access ac
   return right != page->second.mapped.end() && right->second >= access ? page->second.bytes.data() : nullptr;
 }
 
+bool Ram::is_mapped_beside(uint32_t thread, SegmentId segment, PageIndex page) {
+  const auto& mapped = filled(segment, page).mapped;
+  return mapped.size() > mapped.count(thread);
+}
+
 void Ram::unmap(uint32_t thread, SegmentId segment) {
   for (auto& [index, page] : segments_[segment]) page.mapped.erase(thread);
 }
@@ -111,6 +116,17 @@ std::string_view Ram::peek(SegmentId segment, PageRange range) {
   peeked_.clear();
   for (PageIndex index = range.first; index < range.end(); ++index) peeked_ += filled(segment, index).bytes;
   return peeked_;
+}
+
+bool Ram::begin_silence(const pages::Fault& fault) {
+  if (threads_ == nullptr || !threads_->exists(fault.thread)) return false;
+  silences_[fault.process] = {fault.thread, threads_->system_calls(fault.thread)};
+  return true;
+}
+
+bool Ram::is_silent(uint32_t process) {
+  const Silence& silence = silences_.at(process);
+  return threads_ != nullptr && threads_->system_calls(silence.thread) == silence.system_calls;
 }
 
 void Ram::forget(SegmentId segment) { segments_.erase(segment); }

@@ -22,6 +22,7 @@ class Ram final : public pages::Memory {
     virtual void end_remote_exec(uint32_t thread, const std::optional<x86::Registers>& registers) = 0;
     virtual std::vector<pages::PageRange> bound_writes(uint32_t thread) = 0;
     virtual bool has_run(uint32_t thread) = 0;
+    virtual uint64_t system_calls(uint32_t thread) = 0;
     virtual bool deaths_committed() = 0;
   };
 
@@ -32,6 +33,7 @@ class Ram final : public pages::Memory {
 
   // The page's bytes, or null if the access would fault.
   char* access(uint32_t thread, pages::SegmentId segment, pages::PageIndex page, pages::Access access);
+  bool is_mapped_beside(uint32_t thread, pages::SegmentId segment, pages::PageIndex page);
   void unmap(uint32_t thread, pages::SegmentId segment);
 
   void fill(pages::SegmentId segment, pages::PageIndex first, const Bytes& data) override;
@@ -53,6 +55,9 @@ class Ram final : public pages::Memory {
   std::string_view peek(pages::SegmentId segment, pages::PageRange range) override;
   void forget(pages::SegmentId segment) override;
   bool has_run(uint32_t thread) override { return threads_ == nullptr || threads_->has_run(thread); }
+  bool begin_silence(const pages::Fault& fault) override;
+  bool is_silent(uint32_t process) override;
+  void end_silence(uint32_t process) override { silences_.erase(process); }
   bool deaths_committed() override { return threads_ == nullptr || threads_->deaths_committed(); }
 
  private:
@@ -61,12 +66,18 @@ class Ram final : public pages::Memory {
     absl::btree_map<uint32_t, pages::Access> mapped;  // by thread
   };
 
+  struct Silence {
+    uint32_t thread = 0;
+    uint64_t system_calls = 0;
+  };
+
   Page& add(pages::SegmentId segment, pages::PageIndex index);
   Page& filled(pages::SegmentId segment, pages::PageIndex index);
 
   Simulation& sim_;
   Threads* threads_ = nullptr;
   std::map<pages::SegmentId, std::map<pages::PageIndex, Page>> segments_;
+  std::map<uint32_t, Silence> silences_;  // by process
   std::string peeked_;
 };
 

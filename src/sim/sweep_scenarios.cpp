@@ -59,6 +59,7 @@ class Sweeper {
 
   void rest() {
     s_.sim.note("a rest");
+    writer_.make_system_call();  // to sleep
     s_.sim.run_for(200ms);
     written_.clear();
     at_risk_.clear();

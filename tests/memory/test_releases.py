@@ -9,7 +9,7 @@ import pytest
 from localcluster import BIN, eventually
 from puppet import Puppet, host_pid
 
-NODE, PAGES = 3, 200
+NODE, PAGES, FEW = 3, 200, 12
 
 
 def pages_saved(cluster):
@@ -32,15 +32,15 @@ def test_a_release_saves_another_processs_pages_and_a_crash_then_loses_none(wait
     releases["keyspan run"] = lambda: waiting.run(NODE, ["true"]).returncode
     for number, (name, release) in enumerate(releases.items()):
         before = pages_saved(waiting)
-        # Pages that keep changing are saved by nothing else.
-        assert writer.ask("churn-run", number * PAGES, PAGES) == PAGES
+        # Pages that keep changing are saved by nothing else. These are too few to be worth sparing.
+        assert writer.ask("churn-run", number * FEW, FEW) == FEW
         assert release() == 0
-        assert pages_saved(waiting) >= before + PAGES, name
+        assert pages_saved(waiting) >= before + FEW, name
         writer.ask("rest", 0)
         assert release() == 0
     waiting.drill("crash", NODE)
     reader = Puppet(waiting, 0)
-    pages = list(range(len(releases) * PAGES))
+    pages = list(range(len(releases) * FEW))
     assert [reader.ask("load", page) for page in pages] == pages
 
 

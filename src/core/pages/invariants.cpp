@@ -47,14 +47,15 @@ void Holdings::check_invariants() const {
   KS_CHECK(held == stats_.resident_pages && asked == asked_pages_ && at_risk == at_risk_.size());
 }
 
-// The next release will find every write right: it is new since the last one, or is being given back.
+// The next release will find every written page: it is new since the last one, is being given back, or is a
+// silent process's.
 void Saver::check_invariants() const {
   for (const ExtentId& extent : holdings_.at_risk()) {
     const Holding& holding = *holdings_.find(extent);
-    if (holdings_.is_new_risk(holding)) continue;
-    const auto write_back = write_backs_.find(extent);
-    KS_CHECK(holding.writable.none() ||
-             (write_back != write_backs_.end() && write_back->second.save.covers(holding.writable)));
+    KS_CHECK(holdings_.is_new_risk(holding) ||
+             (being_saved(extent) | writers_.unknown(extent)).covers(holding.open));
+    writers_.for_each_writer(extent,
+                             [&](uint32_t, const PageSet& pages) { KS_CHECK(holding.open.covers(pages)); });
   }
 }
 

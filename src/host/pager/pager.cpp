@@ -51,7 +51,7 @@ struct Pager::Parts final : os::Task {
     if (wiring.server == nullptr) return kNever;
     if (segments.has_unused() || segments.has_sums()) return Time();
     return std::min({memory.next_deadline(), futexes.next_deadline(), spaces.next_deadline(),
-                     spaces.empty() && futexes.idle() ? kNever : next_sweep});
+                     spaces.empty() && futexes.idle() && !memory.watches_calls() ? kNever : next_sweep});
   }
 
   Wiring wiring;

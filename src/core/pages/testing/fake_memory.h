@@ -51,6 +51,8 @@ class FakeMemory final : public Memory {
     filled(segment, page) = {.bytes = std::string(kPageSize, 0), .destroyed = true};
   }
 
+  void make_system_call(uint32_t process) { silent_.erase(process); }
+
   size_t filled_pages() const { return pages_.size(); }
 
   // What deaths_committed() says. Call Cache::on_deaths_committed after setting it again.
@@ -176,6 +178,10 @@ class FakeMemory final : public Memory {
     return found == threads_.end() || found->second.has_run;
   }
 
+  bool begin_silence(const Fault& fault) override { return silent_.insert(fault.process).second; }
+  bool is_silent(uint32_t process) override { return silent_.contains(process); }
+  void end_silence(uint32_t process) override { silent_.erase(process); }
+
   bool deaths_committed() override {
     if (on_deaths_asked != nullptr) std::exchange(on_deaths_asked, nullptr)();
     return committed;
@@ -249,6 +255,7 @@ class FakeMemory final : public Memory {
   std::map<std::pair<SegmentId, PageIndex>, Page> pages_;
   std::map<uint32_t, Thread> threads_;
   std::map<std::pair<SegmentId, PageIndex>, std::shared_ptr<Background>> departing_;  // by extent
+  std::set<uint32_t> silent_;
   std::string peeked_;
 };
 

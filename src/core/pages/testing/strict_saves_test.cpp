@@ -26,7 +26,8 @@ class Habits {
       const bool locks = cluster_.below(3) == 0;
       if (locks) release(node, process, Take);
       write(node, process, run);
-      // Another process may be the one that tells.
+      // Another process may be the one that tells, once it has been told.
+      cluster_.nodes[node].memory.make_system_call(process);
       if (locks || cluster_.below(4) != 0) release(node, locks ? process : 1 + cluster_.below(3), Give);
       cluster_.run_for(Duration(cluster_.below(cluster_.below(8) == 0 ? 100'000'000 : 1'000'000)));
       look();

@@ -8,6 +8,10 @@
 
 namespace keyspan::pages {
 
+// Stores a checksum of each page, by its place in the extent. Returns those whose sums have changed.
+PageSet update_sums(Memory& memory, const ExtentId& extent, const PageSet& pages,
+                    std::vector<uint64_t>& sums);
+
 // Finds the writable pages, outside private runs, that are no longer being written.
 //
 // Protecting a page to learn of its next write would slow a steady writer, so the pages are compared by
@@ -30,8 +34,8 @@ class QuietWatch {
   Time next_deadline() const { return schedule_.empty() ? kNever : schedule_.begin()->first; }
   const ExtentId& next_extent() const { return schedule_.begin()->second; }
 
-  // Schedules the next one.
-  Verdict check(const Holding& holding, Time now);
+  // Schedules the next one. Open pages that are `exempt` are not looked at.
+  Verdict check(const Holding& holding, const PageSet& exempt, Time now);
 
  private:
   struct Watched {

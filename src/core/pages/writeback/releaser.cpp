@@ -16,9 +16,11 @@ std::function<void()> after_both(std::function<void()> done) {
   };
 }
 
-void Releaser::on_writable(const Fault& fault, const ExtentId& extent, const PageSet& pages) {
-  if (!is_lazy(extent.segment) && !KS_PLANTED_BUG("narrow-release")) return;
-  processes_[fault.process].written.add(extent, pages, Access::Write);
+void Releaser::on_mapped(const Fault& fault, const Holding& holding, const PageSet& pages, Access access) {
+  sparing_.on_mapped(fault, holding, pages, access);
+  if (access == Access::Read) return;
+  if (!is_lazy(holding.id.segment) && !KS_PLANTED_BUG("narrow-release")) return;
+  processes_[fault.process].written.add(holding.id, pages, Access::Write);
   process_of_[fault.thread] = fault.process;
 }
 
@@ -61,9 +63,16 @@ void Releaser::forget_saved(Outbox::Marks& marks) const {
   absl::erase_if(marks, [&](const auto& mark) { return outbox_.is_saved(mark.first, mark.second); });
 }
 
-void Releaser::flush_space(KeySpaceId space) {
-  requests_.forget_proofs();  // one may name pages that its thread has since written under another's right
-  saver_.flush_space(space);
+// In strict segments. Other processes are still bound to use what they have asked for, or it holds no data.
+void Releaser::withdraw_asked(uint32_t thread) {
+  requests_.forget_proof(thread);
+  const Footprint asked = requests_.take_strict_writes_asked(thread);
+  if (KS_PLANTED_BUG("kept-rights")) return;
+  for (const auto& [extent, part] : asked.parts()) {
+    const Holding* holding = holdings_.find(extent);
+    if (holding != nullptr && (part.written & (holding->writable | holding->asked_to_write)).any())
+      saver_.withdraw(*holding, part.written);
+  }
 }
 
 bool Releaser::has_many_disowned(KeySpaceId space) {
@@ -77,14 +86,15 @@ bool Releaser::has_many_disowned(KeySpaceId space) {
 
 void Releaser::release(KeySpaceId space, std::function<void()> done) {
   const std::function<void()> half_done = after_both(std::move(done));
-  flush_space(space);
+  sparing_.flush_space(space, 0);
   outbox_.when_space_saved(space, half_done);
   if (has_many_disowned(space)) return outbox_.when_space_saved(lazy_part(space), half_done);
   outbox_.when_saved(outbox_.unsaved_in(lazy_part(space), disowned_), half_done);
 }
 
 void Releaser::flush_caller(const SyncCall& call, const Lock& lock, Outbox::Marks& awaited) {
-  give_back_unused(requests_.take_writes_asked(call.thread).in_lazy_segments(), awaited);
+  withdraw_asked(call.thread);
+  give_back_unused(requests_.take_writes_asked(call.thread), awaited);
   const auto host = process_of_.find(call.thread);
   for (const uint32_t id : {call.process, host == process_of_.end() ? call.process : host->second}) {
     const auto process = processes_.find(id);
@@ -98,7 +108,8 @@ void Releaser::flush_caller(const SyncCall& call, const Lock& lock, Outbox::Mark
 }
 
 Saving Releaser::release_strict(const SyncCall& call, std::function<void()> done) {
-  if (!KS_PLANTED_BUG("narrow-release")) flush_space(call.space);
+  withdraw_asked(call.thread);
+  if (!KS_PLANTED_BUG("narrow-release")) sparing_.flush_space(call.space, call.process);
   if (outbox_.is_space_saved(call.space, outbox_.present_ticket()) || KS_PLANTED_BUG("hasty-release"))
     return Saving::None;
   outbox_.when_space_saved(call.space, std::move(done));
@@ -177,6 +188,8 @@ void Releaser::disown(uint32_t id) {
 }
 
 void Releaser::leave(uint32_t id, SegmentId segment) {
+  for (const uint32_t thread : sparing_.threads_of(id)) withdraw_asked(thread);
+  sparing_.leave(id, segment);
   disown(id);
   const auto process = processes_.find(id);
   if (process == processes_.end()) return;

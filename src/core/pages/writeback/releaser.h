@@ -4,29 +4,31 @@
 #include <map>
 
 #include "pages/cache/requests.h"
-#include "pages/writeback/saver.h"
+#include "pages/writeback/sparing.h"
 
 namespace keyspan::pages {
 
 // Runs `done` the second time that it, or any copy of it, is called.
 std::function<void()> after_both(std::function<void()> done);
 
-// What is given back when a process synchronizes. In strict segments that is every write right of its key
-// space. In lazy ones it is the pages that the process has written, except private runs, and the rights that
-// it has not used. In both, so are the copies that another node is about to need.
+// What is given back when a process synchronizes. In strict segments that is what Sparing chooses, and the
+// rights that the process has not used. In lazy ones it is the pages that the process has written, except
+// private runs, and the rights that it has not used. In both, so are the copies that another node is about to
+// need.
 class Releaser {
  public:
   Releaser(Holdings& holdings, Saver& saver, Outbox& outbox, Requests& requests, Sharing& sharing,
-           WorkingSets& working_sets)
+           WorkingSets& working_sets, Sparing& sparing)
       : holdings_(holdings),
         saver_(saver),
         outbox_(outbox),
         requests_(requests),
         sharing_(sharing),
-        working_sets_(working_sets) {}
+        working_sets_(working_sets),
+        sparing_(sparing) {}
 
-  // The faulting process can now write these pages.
-  void on_writable(const Fault& fault, const ExtentId& extent, const PageSet& pages);
+  // The faulting process is about to map these pages. Call before the holding exposes them.
+  void on_mapped(const Fault& fault, const Holding& holding, const PageSet& pages, Access access);
 
   // Call as the thread's interval ends. Pages that a wrong guess mapped must not pass for a private run, or
   // a result that is later written there would stay unsaved.
@@ -70,7 +72,7 @@ class Releaser {
     Outbox::Marks unsaved;
   };
 
-  void flush_space(KeySpaceId space);
+  void withdraw_asked(uint32_t thread);
   bool has_many_disowned(KeySpaceId space);
   void flush_caller(const SyncCall& call, const Lock& lock, Outbox::Marks& awaited);
   void forget_saved(Outbox::Marks& marks) const;
@@ -85,6 +87,7 @@ class Releaser {
   Requests& requests_;
   Sharing& sharing_;
   WorkingSets& working_sets_;
+  Sparing& sparing_;
   std::map<uint32_t, Process> processes_;
   std::map<uint32_t, uint32_t>
       process_of_;  // a thread that writes the memory of another process than its own

@@ -25,7 +25,8 @@ Saver::Saver(const CacheOptions& options, const Clock& clock, Memory& memory, Ho
       sharing_(sharing),
       stats_(stats),
       quiet_(options.quiet, memory),
-      private_runs_(options, memory, holdings, sharing) {}
+      private_runs_(options, memory, holdings, sharing),
+      writers_(memory, holdings) {}
 
 void Saver::on_answer(const Holding& holding, const PageSet& pages) {
   const Time now = clock_.now();
@@ -119,20 +120,24 @@ void Saver::withdraw(const Holding& holding, const PageSet& pages) {
   settle_accounts(holding);
 }
 
-// The others are still in the write-backs that the last call began.
 void Saver::flush_space(KeySpaceId space) {
-  for (const ExtentId& extent : holdings_.take_new_risks(space))
-    withdraw(*holdings_.find(extent), PageSet::all());
+  for (const ExtentId& extent : holdings_.at_risk()) {
+    const Holding& holding = *holdings_.find(extent);
+    if (holding.space == space) withdraw(holding, PageSet::all());
+  }
 }
 
 void Saver::flush_all() {
   for (const ExtentId& extent : holdings_.at_risk()) withdraw(*holdings_.find(extent), PageSet::all());
 }
 
+PageSet Saver::being_saved(const ExtentId& extent) const {
+  const auto write_back = write_backs_.find(extent);
+  return write_back == write_backs_.end() ? PageSet() : write_back->second.save;
+}
+
 PageSet Saver::let_go(const Holding& holding, const PageSet& wanted) {
-  const auto write_back = write_backs_.find(holding.id);
-  const PageSet staying =
-      holding.writable - (write_back == write_backs_.end() ? PageSet() : write_back->second.save);
+  const PageSet staying = holding.writable - being_saved(holding.id);
   const PageSet pages = (wanted & holding.held) - staying - holding.asked();
   if (pages.none()) return pages;
   KS_PROBE("pages: a page is dropped after its use");
@@ -214,6 +219,10 @@ Busy Saver::give_back(Holding& holding, const PageSet& save, const PageSet& drop
   }
   returned.subscribed = sharing_.on_return(returned, reason == Leaving::Reason::Recalled);
   if ((returned.rights | returned.dropped).any()) {
+    writers_.for_each_writer(holding.id, [&](uint32_t process, const PageSet& pages) {
+      regains_.on_lost(process, holding.id, pages & returned.rights, reason == Leaving::Reason::Recalled);
+    });
+    writers_.on_return(returned);
     // Whoever waits for a write-back also waits for its pages when they leave for another reason.
     outbox_.give_back(
         holding.shard, std::move(departure),
@@ -273,14 +282,24 @@ void Saver::tick() {
   if (now >= eviction_due_) evict(now);
 }
 
+// One page that left would end its process's silence, and the next release would take all the others.
+PageSet Saver::exempt_from_quiet(const ExtentId& extent, Time now) {
+  PageSet exempt;
+  writers_.for_each_writer(extent, [&](uint32_t process, const PageSet& pages) {
+    if (writers_.is_silent(process) && regains_.is_too_dear(process, options_.quiet, now)) exempt |= pages;
+  });
+  return exempt;
+}
+
 void Saver::check_quiet(Time now) {
   // Comparing a page costs a fraction of saving it.
   for (uint64_t work = 0; work < 4 * kPagesPerTick && quiet_.next_deadline() <= now;) {
     Holding& holding = *holdings_.find(quiet_.next_extent());
     keep_private(holding, holding.open, 1);
     if (holding.writable == holding.kept) continue;
-    work += (holding.open - holding.kept).count() + 1;
-    const QuietWatch::Verdict verdict = quiet_.check(holding, now);
+    const PageSet exempt = is_lazy(holding.id.segment) ? PageSet() : exempt_from_quiet(holding.id, now);
+    work += (holding.open - holding.kept - exempt).count() + 1;
+    const QuietWatch::Verdict verdict = quiet_.check(holding, exempt, now);
     sharing_.on_rewritten(holding.id, verdict.rewritten);
     const PageSet quiet =
         KS_BAD_LUCK("pages: busy pages seem quiet") ? holding.writable - holding.kept : verdict.quiet;

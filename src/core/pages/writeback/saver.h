@@ -8,6 +8,8 @@
 #include "pages/writeback/outbox.h"
 #include "pages/writeback/private_runs.h"
 #include "pages/writeback/quiet.h"
+#include "pages/writeback/regains.h"
+#include "pages/writeback/writers.h"
 
 namespace keyspan::pages {
 
@@ -38,6 +40,8 @@ class Saver {
   void flush_space(KeySpaceId space);
   void flush_all();
 
+  PageSet being_saved(const ExtentId& extent) const;
+
   // Drops read copies at once, in use or not. The holding must have a request open.
   void drop_at_once(Holding& holding, const PageSet& pages);
 
@@ -54,6 +58,8 @@ class Saver {
   PageSet keep_private(Holding& holding, const PageSet& pages, unsigned times);
   SharedEnds& shared_ends() { return shared_ends_; }
   PrivateRuns& private_runs() { return private_runs_; }
+  Writers& writers() { return writers_; }
+  Regains& regains() { return regains_; }
 
   // Gives up everything of a holding whose shard is lost.
   void abandon(Holding& holding);
@@ -96,6 +102,7 @@ class Saver {
   uint64_t do_write_back(Holding& holding, Time now);
   void advance_ticket(const ExtentId& extent, WriteBack& write_back);
   void end_write_back(const ExtentId& extent);
+  PageSet exempt_from_quiet(const ExtentId& extent, Time now);
   void check_quiet(Time now);
   void do_write_backs(Time now);
   void evict(Time now);
@@ -113,6 +120,8 @@ class Saver {
   CacheStats& stats_;
   QuietWatch quiet_;
   PrivateRuns private_runs_;
+  Writers writers_;
+  Regains regains_;
   SharedEnds shared_ends_;
   std::map<ExtentId, PendingRecall> pending_recalls_;
   std::map<ExtentId, WriteBack> write_backs_;

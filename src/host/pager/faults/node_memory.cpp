@@ -42,6 +42,7 @@ void NodeMemory::on_trap(Space& space, const Mapping& mapping, const Trap& trap)
   Fault fault{mapping.segment, mapping.page_at(trap.address), trap.access, trap.thread,
               cookie_for(space, trap.address)};
   fault.process = spaces_.owner(space.id()).pid;
+  fault.unidentified = spaces_.owner(space.id()).process == 0;
   if (mapping.is_private() && trap.access == Access::Write) {
     // The mapping is private, so the store goes to a copy.
     spaces_.complain(space.id(),
@@ -407,6 +408,11 @@ bool NodeMemory::has_run(uint32_t thread) {
          !activity_of(*space, host).running;
 }
 
+bool NodeMemory::begin_silence(const Fault& fault) {
+  Space* space = spaces_.find(space_of(fault.cookie));
+  return space != nullptr && silence_.begin(fault.process, space->userfault().state().memory, wiring_.now());
+}
+
 bool NodeMemory::deaths_committed() {
   if (wiring_.server == nullptr || wiring_.server->settled()) return true;
   if (!std::exchange(awaiting_deaths_, true)) {
@@ -467,6 +473,7 @@ void NodeMemory::sweep() {
   unlocks_.sweep();
   io_holds_.sweep();
   revival_.sweep();
+  silence_.sweep(wiring_.now());
 
   absl::erase_if(threads_, [&](const auto& entry) {
     if (wiring_.server->has_thread(static_cast<pid_t>(entry.first))) return false;

@@ -15,6 +15,7 @@
 #include "pager/io_holds/io_holds.h"
 #include "pager/proofs/prover.h"
 #include "pager/remote_exec/remote_execs.h"
+#include "pager/silence/silence.h"
 
 namespace keyspan::pager {
 
@@ -35,6 +36,7 @@ class NodeMemory final : public pages::Memory {
   void sweep();
   Revival& revival() { return revival_; }
   bool idle() const { return threads_.empty(); }
+  bool watches_calls() const { return silence_.is_attached(); }
   void end();
 
   void visit_threads(programs::WaitVisitor visit);
@@ -66,6 +68,9 @@ class NodeMemory final : public pages::Memory {
   std::string_view peek(pages::SegmentId segment, pages::PageRange range) override;
   void forget(pages::SegmentId segment) override;
   bool has_run(uint32_t thread) override;
+  bool begin_silence(const pages::Fault& fault) override;
+  bool is_silent(uint32_t process) override { return silence_.is_silent(process, wiring_.now()); }
+  void end_silence(uint32_t process) override { silence_.end(process); }
   bool deaths_committed() override;
 
  private:
@@ -143,6 +148,7 @@ class NodeMemory final : public pages::Memory {
   UnlockWatch unlocks_{wiring_, segments_};
   LockTurns lock_turns_;
   SavedPages saved_pages_;
+  SilenceWatch silence_;
   absl::btree_set<std::pair<Time, uint64_t>> delayed_;  // by it: until when, and the fault's cookie
   RemoteExecs execs_;
   std::vector<pages::Fault> execs_to_start_;

@@ -1,0 +1,119 @@
+// A process must not lose write rights faster than it can regain them.
+
+#include "pages/testing/test_cluster.h"
+
+namespace keyspan::pages {
+namespace {
+
+constexpr uint32_t kWorker = 1;
+constexpr uint32_t kNeighbour = 2;
+
+// A segment that holds data, which the neighbour has written and so maps.
+class Neighbours {
+ public:
+  explicit Neighbours(PageIndex pages) : segment(cluster.add_segment(pages)) {
+    for (PageIndex page = 0; page < pages; ++page)
+      *cluster.access(0, segment, page, Access::Write, kNeighbour) = 1;
+    cluster.save(0, kNeighbour);
+    before_ = node.cache.stats();
+  }
+
+  void keep_releasing() {
+    if (stops) return;
+    const auto again = [this] {
+      ++releases;
+      cluster.at(cluster.now() + 1500us, [this] { keep_releasing(); });
+    };
+    if (node.cache.begin_call({.thread = kNeighbour, .process = kNeighbour, .releases = true}, again) ==
+        Saving::None)
+      again();
+  }
+
+  void add(PageIndex page) {
+    ++*reinterpret_cast<uint64_t*>(cluster.access(0, segment, page, Access::Write, kWorker));
+    cluster.run_for(2us);
+  }
+
+  void sweep(PageIndex pages) {
+    for (PageIndex page = 0; page < pages; ++page) add(page);
+  }
+
+  uint64_t misses() const { return node.cache.stats().misses - before_.misses; }
+  uint64_t saved() const { return node.cache.stats().pages_saved - before_.pages_saved; }
+
+  TestCluster cluster{1};
+  TestCluster::Node& node = cluster.nodes[0];
+  SegmentId segment;
+  uint64_t releases = 0;
+  bool stops = false;
+
+ private:
+  CacheStats before_;
+};
+
+TEST(Sparing, AScatterGetsEachPageOnlyAFewTimes) {
+  for (const PageIndex pages : {100, 1000, 6000}) {
+    for (const bool beside_releases : {false, true}) {
+      Neighbours node(pages);
+      if (beside_releases) node.keep_releasing();
+      for (uint64_t left = 30 * pages; left > 0; --left) node.add(node.cluster.below(pages));
+      EXPECT_LT(node.misses(), 2 * pages + 100) << pages << " pages, releases: " << beside_releases;
+    }
+  }
+}
+
+TEST(Sparing, PagesThatAreWrittenAgainStayThoughTheirWriterMakesSystemCalls) {
+  constexpr PageIndex kPages = 200;
+  Neighbours node(kPages);
+  node.keep_releasing();
+  for (int pass = 0; pass < 1000; ++pass) {
+    node.sweep(kPages);
+    node.node.memory.make_system_call(kWorker);
+  }
+  EXPECT_LT(node.misses(), 10 * kPages);
+  EXPECT_GT(node.releases, 100);
+}
+
+TEST(Sparing, ASilentProcessThatStopsWritingIsSavedInTheEnd) {
+  Neighbours node(500);
+  for (int pass = 0; pass < 2; ++pass) node.sweep(500);
+  EXPECT_TRUE(node.cluster.run_until([&] { return !node.node.cache.has_unsaved_writes(); }, 5s));
+}
+
+TEST(Sparing, ASystemCallBringsBackTheUsualTimeForQuietPages) {
+  Neighbours node(500);
+  node.keep_releasing();
+  for (int pass = 0; pass < 10; ++pass) node.sweep(500);
+  node.cluster.run_for(200ms);
+  ASSERT_EQ(node.node.cache.right(node.segment, 250), Access::Write);
+  node.stops = true;
+  node.cluster.run_for(10ms);
+  node.node.memory.make_system_call(kWorker);
+  node.cluster.run_for(200ms);
+  EXPECT_FALSE(node.node.cache.has_unsaved_writes());
+}
+
+TEST(Sparing, AProvenSweepIsSavedAsItGoes) {
+  constexpr PageIndex kPages = 2048;
+  Neighbours node(kPages);
+  node.node.memory.bound_to_write = {0, kPages};
+  node.sweep(kPages);
+  node.cluster.save(0, kWorker);
+  node.sweep(kPages);
+  EXPECT_GT(node.saved(), 2 * kPages - 2 * uint64_t{kExtentPages});
+}
+
+TEST(Sparing, ASweepWithSeveralPassesIsRarelySavedTwice) {
+  constexpr PageIndex kPages = 1024;
+  constexpr uint64_t kSteps = 30;
+  Neighbours node(kPages);
+  node.node.memory.bound_to_write = {0, kPages};
+  for (uint64_t step = 0; step < kSteps; ++step) {
+    for (int pass = 0; pass < 3; ++pass) node.sweep(kPages);
+    node.cluster.save(0, kWorker);
+  }
+  EXPECT_LE(node.saved(), (kSteps + 3) * kPages);
+}
+
+}  // namespace
+}  // namespace keyspan::pages

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+
+#include "pages/writeback/saver.h"
+
+namespace keyspan::pages {
+
+// Lets a release wait a little to see whether a neighbour writes its pages again. A page that changes after
+// the release began would be at risk again if it had been saved, so it need not be. The others are saved.
+//
+// The wait is paid from the neighbour's credit in Regains, and lasts only while it spares the neighbour
+// several times as much.
+class RewriteWatch {
+ public:
+  RewriteWatch(const Clock& clock, Memory& memory, Holdings& holdings, Saver& saver, Outbox& outbox)
+      : clock_(clock), memory_(memory), holdings_(holdings), saver_(saver), outbox_(outbox) {}
+
+  bool is_worth_waiting_for(uint32_t process);
+
+  // Holds a present ticket of the holding's key space, until each page has changed or is saved.
+  void add(uint32_t process, const Holding& holding, const PageSet& pages);
+
+  // Saves what has not changed yet.
+  void give_up(uint32_t process);
+
+  Time next_deadline() const;
+  void tick();
+  void clear() { lines_.clear(); }
+
+ private:
+  struct Part {
+    PageSet unchanged;
+    std::vector<uint64_t> sums;  // by place in the extent
+  };
+
+  struct Round {
+    std::map<ExtentId, Part> parts;
+    Outbox::Ticket ticket = 0;
+    Time began = kNever;
+    Time deadline;  // moves on with each page that is spared
+    Time limit;
+    Duration gained{};
+    uint64_t regained = 0;  // the account's count, at the last look
+    bool awaits_regains = false;
+
+    // A look may take several ticks.
+    Time look_at;
+    ExtentId cursor;
+    bool thorough = false;
+  };
+
+  // A change counts only for releases that began before the first sum, so later ones share the next round.
+  struct Line {
+    Round present;
+    Round next;
+  };
+
+  bool can_await_regains(uint32_t process);
+  void begin(uint32_t process, Round& round);
+  bool look(uint32_t process, Round& round);
+  unsigned compare(const Holding& holding, Part& part, bool thorough, unsigned& work);
+  void end(uint32_t process, const Round& round);
+
+  const Clock& clock_;
+  Memory& memory_;
+  Holdings& holdings_;
+  Saver& saver_;
+  Outbox& outbox_;
+  Regains& regains_ = saver_.regains();
+  std::map<std::pair<uint32_t, KeySpaceId>, Line> lines_;
+};
+
+}  // namespace keyspan::pages

@@ -1,0 +1,169 @@
+#include "pages/writeback/sparing.h"
+
+#include "base/probe.h"
+
+namespace keyspan::pages {
+namespace {
+
+// Watching for system calls has a price, so it begins once a process has had this many between two releases.
+constexpr uint64_t kRegainedToWatch = 8;
+constexpr uint64_t kWaitsToWatch = 64;
+constexpr uint64_t kGrowth = 4;  // of its waits, until a silence is tried again
+constexpr unsigned kSilencesToTry = 64;
+
+constexpr uint64_t kRegainedToRestart = 16;
+constexpr Duration kLeastWait = 5ms;
+constexpr int kLasting = 8;  // times as long as a silence's pages took to get
+constexpr int kMostReluctance = 64;
+constexpr unsigned kLongestRestart = 64;
+
+}  // namespace
+
+void Sparing::on_fault(const Fault& fault, std::optional<Access> right) {
+  if (fault.process == 0) return;
+  if (const auto known = process_of_.find(fault.thread);
+      known != process_of_.end() && known->second != fault.process)
+    forget_thread(fault.thread);
+  process_of_[fault.thread] = fault.process;
+  processes_[fault.process].threads.insert(fault.thread);
+  regains_.on_fault(fault.thread, fault.access == Access::Write && right != Access::Write, clock_.now());
+}
+
+void Sparing::on_mapped(const Fault& fault, const Holding& holding, const PageSet& pages, Access access) {
+  const uint32_t id = fault.process;
+  if (!processes_.contains(id) || fault.unidentified)
+    return writers_.on_mapped(Fault(), holding, pages, access, false);
+  Process& process = processes_.at(id);
+  const uint64_t held = writers_.count_writable(id);
+  const PageSet fresh = pages - writers_.writable(id, holding.id);
+  if (KS_BAD_LUCK("pages: a process is watched for no reason")) process.silences = kSilencesToTry;
+  writers_.on_mapped(fault, holding, pages, access, process.silences > 0);
+  if (access == Access::Read || is_lazy(holding.id.segment) || fresh.none()) return;
+
+  const bool goes_back = regains_.on_opened(fault, holding.id, fresh, held == 0, clock_.now()) > 0;
+  sweeps_.on_opened(fault, holding.id, fresh, goes_back);
+  if (held == 0) {
+    process.restarting = 0;
+    process.silences -= std::min(process.silences, 1U);
+  }
+  if (is_restart_due(process, regains_.of(id), held) && !writers_.is_silent(id)) restart(id, process);
+  if (process.restarting > 0) {
+    --process.restarting;
+    saver_.flush(holding, fresh);
+  }
+}
+
+// It is due once the lack of a silence has cost more than regaining the `held` pages would.
+bool Sparing::is_restart_due(Process& process, const Regains::Account& account, uint64_t held) {
+  const bool is_new = process.silences == 0 && account.regained >= kRegainedToWatch;
+  const bool has_grown = account.waits >= std::max(kWaitsToWatch, kGrowth * process.waits_at_look);
+  if (has_grown) process.waits_at_look = account.waits;
+  if ((is_new || has_grown) && held <= 2 * account.waits) return true;
+  if (is_new) process.silences = kSilencesToTry;
+  const uint64_t price = kRegainedToRestart + 2 * held;
+  return account.regained - process.regained_at_restart >= price ||
+         account.awaited - process.awaited_at_restart >
+             account.page_cost * held * process.reluctance + kLeastWait;
+}
+
+// A silence begins only when the process has no page, since a save would end it. Nor can it hold a page that
+// another process may map, and only dropping the page unmaps it.
+void Sparing::restart(uint32_t id, Process& process) {
+  KS_PROBE("pages: a process gives up its pages to begin a silence");
+  process.regained_at_restart = regains_.of(id).regained;
+  if (std::exchange(process.awaited_at_restart, regains_.of(id).awaited) + kLeastWait <
+      regains_.of(id).awaited)
+    process.reluctance = std::min(2 * process.reluctance, kMostReluctance);
+  process.silences = kSilencesToTry;
+  process.restarting = kLongestRestart;
+  const Footprint own = writers_.writable(id);
+  for (const auto& [extent, part] : own.parts()) saver_.flush(*holdings_.find(extent), part.written);
+  const Footprint opened = regains_.opened(id);
+  for (const auto& [extent, part] : opened.parts()) {
+    const Holding* holding = holdings_.find(extent);
+    const PageSet shared = writers_.mapped_beside(id, extent);
+    if (holding != nullptr && (shared & part.written).any() && process.isolated.insert(extent).second)
+      saver_.let_go(*holding, shared);
+  }
+}
+
+void Sparing::flush_space(KeySpaceId space, uint32_t caller) {
+  end_interval(caller);
+  for (const uint32_t id : writers_.find_silent()) {
+    KS_PROBE("pages: a release spares a silent process");
+    Process& process = processes_.at(id);
+    process.silences = kSilencesToTry;
+    if (clock_.now() - regains_.of(id).began > kLasting * regains_.of(id).waited + kLeastWait)
+      process.reluctance = kLeastReluctance;
+  }
+  for (const uint32_t id : std::exchange(awaited_, {})) {
+    const auto process = processes_.find(id);
+    if (process != processes_.end() &&
+        is_restart_due(process->second, regains_.of(id), writers_.count_writable(id)) &&
+        !writers_.is_silent(id))
+      restart(id, process->second);
+  }
+  for (const ExtentId& extent : holdings_.take_new_risks(space)) {
+    const Holding& holding = *holdings_.find(extent);
+    const PageSet settled = writers_.writable(caller, extent) | saver_.being_saved(extent);
+    PageSet due = holding.open - writers_.unknown(extent);
+    writers_.for_each_writer(extent, [&](uint32_t id, const PageSet& pages) {
+      const PageSet watched = (pages & due) - settled;
+      if (watched.none() || !processes_.contains(id) || !rewrites_.is_worth_waiting_for(id)) return;
+      rewrites_.add(id, holding, watched);
+      awaited_.insert(id);
+      holdings_.recheck(extent);
+      due -= watched;
+    });
+    if (due.any()) saver_.flush(holding, due);
+  }
+}
+
+void Sparing::end_interval(uint32_t id) {
+  const auto process = processes_.find(id);
+  if (process == processes_.end()) return;
+  writers_.reveal(id);
+  rewrites_.give_up(id);
+  regains_.on_own_release(id);
+  for (const uint32_t thread : process->second.threads) sweeps_.on_release(thread);
+  process->second.waits_at_look = process->second.regained_at_restart = 0;
+  process->second.awaited_at_restart = {};
+  process->second.isolated.clear();
+}
+
+void Sparing::leave(uint32_t id, SegmentId segment) {
+  end_interval(id);
+  writers_.bequeath(id, segment);
+  regains_.forget_process(id);
+}
+
+std::vector<uint32_t> Sparing::threads_of(uint32_t id) const {
+  const auto process = processes_.find(id);
+  if (process == processes_.end()) return {};
+  return {process->second.threads.begin(), process->second.threads.end()};
+}
+
+void Sparing::forget_thread(uint32_t thread) {
+  regains_.forget_thread(thread);
+  sweeps_.forget_thread(thread);
+  const auto found = process_of_.extract(thread);
+  if (!found) return;
+  const uint32_t id = found.mapped();
+  processes_.at(id).threads.erase(thread);
+  if (!processes_.at(id).threads.empty()) return;
+  rewrites_.give_up(id);
+  writers_.forget_process(id);
+  regains_.forget_process(id);
+  processes_.erase(id);
+}
+
+void Sparing::clear() {
+  writers_.clear();
+  regains_ = {};
+  rewrites_.clear();
+  sweeps_.clear();
+  processes_.clear();
+  process_of_.clear();
+}
+
+}  // namespace keyspan::pages

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include "pages/writeback/saver.h"
+
+namespace keyspan::pages {
+
+// Saves strict pages behind a thread that writes them in order, so that its release finds little left to do.
+// A thread that comes back to such pages before its release is left alone, for longer each time.
+class Sweeps {
+ public:
+  Sweeps(Holdings& holdings, Saver& saver) : holdings_(holdings), saver_(saver) {}
+
+  // The thread can now write these pages. It `goes_back` if it has written some since its release.
+  void on_opened(const Fault& fault, const ExtentId& extent, const PageSet& pages, bool goes_back);
+  void on_release(uint32_t thread);
+
+  void forget_thread(uint32_t thread) { threads_.erase(thread); }
+  void clear() { threads_.clear(); }
+
+ private:
+  struct Sweep {
+    SegmentId segment = 0;
+    PageIndex first = 0;
+    PageIndex unsaved = 0;  // the first
+    PageIndex end = 0;
+  };
+
+  struct Thread {
+    absl::InlinedVector<Sweep, 4> sweeps;  // since its release; the latest last
+    bool has_released = false;             // a sweep
+    unsigned pause = 0;                    // releases of sweeps, until it is tried again
+    unsigned next_pause = 4;
+  };
+
+  Holdings& holdings_;
+  Saver& saver_;
+  absl::flat_hash_map<uint32_t, Thread> threads_;
+};
+
+}  // namespace keyspan::pages

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/time.h"
+#include "bpf/object.h"
+#include "os/fd.h"
+#include "pager/silence/silence_call.h"
+
+namespace keyspan::pager {
+
+// Tells whether a process can have told anybody anything, other than through a segment. See
+// pages::Memory::begin_silence.
+//
+// Its hook on the kernel's entry slows every system call of the machine by some tens of nanoseconds, so it is
+// attached only while it is used.
+class SilenceWatch {
+ public:
+  SilenceWatch();
+
+  // `memory` is the process's SpaceState::memory.
+  bool begin(uint32_t process, uint64_t memory, Time now);
+  bool is_silent(uint32_t process, Time now);
+  void end(uint32_t process);
+
+  // Detaches the hook if nobody has asked for long.
+  void sweep(Time now);
+  bool is_attached() const { return static_cast<bool>(hook_); }
+
+ private:
+  bpf::Object object_;
+  int called_ = object_.map("called");
+  int check_isolation_ = object_.program("check_isolation");
+  SilenceCall* call_ = object_.map_call<SilenceCall>();
+  os::Fd hook_;
+  Time used_;
+  absl::flat_hash_map<uint32_t, uint64_t> memories_;  // by process
+};
+
+}  // namespace keyspan::pager

@@ -1,0 +1,37 @@
+"""A release leaves out a neighbour's pages only if nobody can know that they were written."""
+
+import select
+import subprocess
+
+from localcluster import BIN
+
+TELLER = BIN / "memory_teller"
+NODE, PAGES = 3, 512
+WAYS = ["pipe", "segment", "inherited-page", "other-node", "shared-mapping", "blocked-write"]
+
+
+def pages_saved(cluster):
+    return cluster.ask_agent(NODE, "activity")["counters"]["pages_saved"]
+
+
+def write_and_release(cluster, key, way):
+    """Returns how many pages the node saved."""
+    assert cluster.run(0, [TELLER, key, "fill"]).returncode == 0
+    before = pages_saved(cluster)
+    if way == "other-node":
+        cluster.start(1, [TELLER, key, "relay"])
+    teller = cluster.start(NODE, [TELLER, key, way], stdout=subprocess.PIPE)
+    assert select.select([teller.stdout], [], [], 120)[0] and teller.stdout.readline() == "released\n"
+    return pages_saved(cluster) - before
+
+
+def test_a_crash_loses_no_page_whose_writer_told_of_it_before_a_release(waiting):
+    for key, way in enumerate(WAYS, 1):
+        assert write_and_release(waiting, key, way) >= PAGES, way
+    waiting.drill("crash", NODE)
+    for key, way in enumerate(WAYS, 1):
+        assert waiting.run(0, [TELLER, key, "check"]).returncode == 0, way
+
+
+def test_a_release_leaves_out_a_process_that_has_told_nobody(cluster):
+    assert write_and_release(cluster, 1, "inspection") < PAGES
