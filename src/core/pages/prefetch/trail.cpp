@@ -89,6 +89,9 @@ Trail::Shown Trail::show(const Fault& fault, const PageSet& readable, const Page
   if (run == nullptr) {
     if (!foreseen.has(place) && ++scattered_ > kMostScattered)
       return {usable.run_around(place), fault.access};
+    // Checking a forecast of a matrix's columns would cost a fault for each row.
+    if (foreseen.has(place) && fault.access == Access::Read && ++reads_checked_ > kMostScattered)
+      return {foreseen & usable, Access::Read};
     if (runs_.size() == kMostRuns) runs_.erase(runs_.begin());
     run = &runs_.emplace_back(Run{fault.segment, fault.access});
   }

@@ -105,6 +105,7 @@ class Trail {
   std::vector<Start> starts_;
   absl::InlinedVector<Run, 4> runs_;  // the latest last
   unsigned scattered_ = 0;            // unforeseen runs
+  unsigned reads_checked_ = 0;        // foreseen runs
   uint64_t pages_used_ = 0;
   Duration wrote_after_{};       // last
   uint64_t written_lately_ = 0;  // with no pause

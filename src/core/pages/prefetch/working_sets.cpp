@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/probe.h"
-
 namespace keyspan::pages {
 namespace {
 
@@ -14,11 +12,9 @@ constexpr uint64_t kMostDrift = 2;  // pages
 constexpr unsigned kFreeToCountOn = 4;
 constexpr size_t kMostHabits = 1024;
 constexpr size_t kMostKeys = 8;
-constexpr uint64_t kMostGuarded = 2048;
 constexpr uint64_t kLongestHabit = 512;
 constexpr uint64_t kLongestHunch = 4096;  // a longer run is left to a scan
 constexpr uint64_t kMostRunsTold = 3;     // apart, in one interval
-constexpr double kPagesPerWait = 24;      // that could be fetched and saved in its time
 
 uint64_t lock_cue(uint64_t key) { return cue_of({key}); }
 uint64_t fault_cue(const Fault& fault) {
@@ -68,13 +64,7 @@ void WorkingSets::train(Entry& entry, Trail::Sample sample) {
 }
 
 void WorkingSets::train_lock(Entry& entry, const Trail& trail) {
-  const Footprint& used = trail.used();
-  const Footprint known = (used - entry.expected) & entry.guarded;
-  unsigned runs = 0;
-  for (const auto& [extent, part] : known.parts()) runs += part.used.runs();
-  entry.waits_saved += (runs - entry.waits_saved) / 4;
-  if (entry.guarded.count() < kMostGuarded) entry.guarded |= used.in_lazy_segments();
-  train(entry, {.pages = used, .writes_after = trail.sample_since(nullptr).writes_after});
+  train(entry, {.pages = trail.used(), .writes_after = trail.sample_since(nullptr).writes_after});
 }
 
 void WorkingSets::train_starts(Thread& thread) {
@@ -140,17 +130,9 @@ WorkingSets::Entry* WorkingSets::entry_of_call(const Thread& thread) {
 
 Forecast WorkingSets::forecast_of(const Entry& entry) {
   if (entry.samples < 2) return {};
-  Forecast forecast{entry.expected - entry.late, {}, entry.late, entry.late_after, entry.writes_after};
-  if (entry.waits_saved == 0) return forecast;
-  Footprint others = entry.guarded - entry.expected;
-  if (static_cast<double>(others.count()) < entry.waits_saved * kPagesPerWait) {
-    KS_PROBE("pages: all that a lock guards is guessed");
-    forecast.guessed = std::move(others);
-  }
-  return forecast;
+  return {entry.expected - entry.late, {}, entry.late, entry.late_after, entry.writes_after};
 }
 
-// What a lock's holder may use of the rest is too uncertain to be mapped on sight.
 void WorkingSets::adopt(Trail& trail, const Entry& entry, const Forecast& forecast) {
   trail.foresee(forecast.expected, entry.trust > 0);
   trail.foresee(forecast.late, entry.trust > 0);

@@ -89,8 +89,6 @@ class WorkingSets {
     unsigned longest_trust = 0;
 
     // Of a lock.
-    Footprint guarded;       // all that it has been seen to guard
-    double waits_saved = 0;  // lately, had all those been fetched
     unsigned free_in_a_row = 0;
     bool excludes = false;  // it is taken by waiting for zero, so lowering it gives it back
   };

@@ -214,6 +214,7 @@ class TestCluster : public Clock {
   Duration extra_delay = 50us;
   bool stragglers = false;  // now and then a message takes 50 times as long
   size_t largest_message = 0;
+  uint64_t guessed_writes = 0;  // pages
   size_t commands_sent = 0;
   mutable size_t clock_readings = 0;
   Epoch epoch = 0;  // of every shard
@@ -261,6 +262,10 @@ class TestCluster : public Clock {
   }
 
   void send_command(const Origin& from, ShardId id, Bytes command) {
+    const Command decoded = decode_command(command).value();
+    if (const auto* request = std::get_if<Request>(&decoded);
+        request != nullptr && request->access == Access::Write)
+      guessed_writes += (request->guessed - request->proven).count();
     const size_t size = command.size();
     ++commands_sent;
     in_order(from, id, true, size, [this, from, id, command = std::move(command)] {

@@ -55,6 +55,31 @@ TEST_F(PageTraffic, ARewriteAndAnotherNodesUpdateAreSeenAndSaved) {
   EXPECT_LT(cluster.largest_message, kExtentPages * kPageSize + 1000);
 }
 
+TEST_F(PageTraffic, ARewriteAsksForNoRightThatWouldBeRefused) {
+  fill(0, 1);
+  for (PageIndex page = 0; page < 200; ++page) cluster.store(0, segment, page, 2);
+  const uint64_t before = cluster.guessed_writes;
+  for (PageIndex page = 200; page < 1200; ++page) cluster.store(0, segment, page, 2);
+  EXPECT_EQ(cluster.guessed_writes, before);
+}
+
+TEST_F(TrafficWithoutStrictSaves, ForeseenColumnsCostNoFaultForEachRow) {
+  constexpr PageIndex kMatrix = 4000;
+  for (uint64_t step = 1; step <= 8; ++step) {
+    for (PageIndex page = 0; page < kMatrix; ++page) cluster.store(0, segment, page, step);
+    cluster.save(0);
+    const uint64_t before = stats(1).faults;
+    std::minstd_rand gaps;  // NOLINT(cert-msc*)
+    for (PageIndex page = 0; page < kMatrix; page += 2 + gaps() % 3)
+      ASSERT_EQ(cluster.load(1, segment, page), step);
+    cluster.nodes[1].cache.begin_call({.thread = 1, .process = 1, .key = 1}, [] {});
+    cluster.nodes[1].cache.end_call(1, true);
+    if (step > 3) {
+      EXPECT_LT(stats(1).faults - before, 200) << step;
+    }
+  }
+}
+
 TEST_F(TrafficWithoutStrictSaves, ALongRewriteClearsCopiesFurtherAheadThanItRisksPages) {
   constexpr PageIndex kWritten = 8000;
   fill(0, 1);
