@@ -159,8 +159,16 @@ void calls_take_three_hops(Simulation& sim) {
   Process &one = s.spawn(8), &other = s.spawn(9);
   const int32_t set = s.make_away_from({&one, &other}, sysv::Kind::Set);
   const int32_t queue = s.make_away_from({&one, &other}, sysv::Kind::Queue);
+  const int32_t segment = s.make_away_from({&one, &other}, sysv::Kind::Segment);
+  s.begin_to_sleep(s.spawn(8), operate(set, op(0, -9)));
   const std::vector<sysv::Request> calls = {set_value(set, 0, 2),
-                                            operate(set, op(0, -2)),
+                                            operate(set, op(0, -1, SEM_UNDO)),
+                                            operate(set, op(0, -1, SEM_UNDO)),
+                                            operate(set, op(0, -1, IPC_NOWAIT)),
+                                            get_value(set, 0),
+                                            count_sleepers(set, 0, false),
+                                            attach(segment),
+                                            attach(segment),
                                             operate(set, op(0, 0)),
                                             operate(set, op(0, 1)),
                                             send(queue, 1, "one"),

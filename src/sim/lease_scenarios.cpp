@@ -17,6 +17,7 @@ void undo_precedes_news_of_a_death(Simulation& sim) {
   s.store(parent, segment, 0);
   sim.after(100ms, s.faults.cut({machine_of(child)}, {s.head()}, false));
   child.kill();
+  s.await([&] { return child.is_seen_to_end(); });
   s.store(parent, segment, 1);
   s.expect(s.load(other, segment) == 1);
   s.expect(s.call(other, get_value(set, 0)).value == 1);

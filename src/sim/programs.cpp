@@ -13,7 +13,12 @@ Programs::Programs(Simulation& sim, Agent& agent, const DriftingClock& clock, In
       pids_(pids),
       warden_(sim, clock, agent.node().map().settings.lease,
               {.on_freeze = [this](bool frozen) { on_freeze(frozen); }, .on_fence = [this] { end(); }}) {
-  caller().set_lookout(this);
+  caller().set_recounter([this](sysv::KeySpaceId, std::function<void()> done) {
+    tell_agent([this, done = std::move(done)] {
+      notice_deaths();
+      done();
+    });
+  });
 }
 
 Process& Programs::spawn() {
@@ -85,13 +90,6 @@ void Programs::notice_deaths() {
   }
 }
 
-void Programs::look(sysv::Matter, std::vector<sysv::CallId>, std::function<void()> done) {
-  tell_agent([this, done = std::move(done)] {
-    notice_deaths();
-    done();
-  });
-}
-
 bool Programs::deaths_committed() {
   if (ended_) return false;
   notice_deaths();
@@ -107,7 +105,7 @@ void Programs::map(const SegmentInfo& segment) {
 }
 
 void Programs::unmap(const sysv::Subject& subject, int32_t id, const SegmentInfo& segment) {
-  caller().call(subject, sysv::CountMappings{id, -1, 0, true}, *this);
+  caller().call(subject, sysv::CountMappings{id, -1}, *this);
   tell_agent([this, segment, pid = subject.pid] {
     agent_.node().cache().on_unmapped(pid, segment.id);
     if (--mappings_[segment.id] == 0) agent_.node().cache().detach(segment.id);

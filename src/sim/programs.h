@@ -13,7 +13,7 @@ namespace keyspan::sim {
 class Agent;
 
 // One incarnation's processes and their warden, and what the Linux layer does for them in the agent.
-class Programs final : public Ram::Threads, sysv::Waiter, sysv::Lookout {
+class Programs final : public Ram::Threads, sysv::Waiter {
  public:
   Programs(Simulation& sim, Agent& agent, const DriftingClock& clock, Incarnation incarnation, PidRange pids);
 
@@ -66,7 +66,6 @@ class Programs final : public Ram::Threads, sysv::Waiter, sysv::Lookout {
 
   void on_result(sysv::CallId /*call*/, sysv::Result /*result*/) override {}
   bool can_claim(sysv::CallId /*call*/) override { return false; }
-  void look(sysv::Matter matter, std::vector<sysv::CallId> sleepers, std::function<void()> done) override;
 
   Simulation& sim_;
   Agent& agent_;

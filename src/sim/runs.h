@@ -21,7 +21,7 @@ std::vector<Scenario> creation_scenarios();
 std::vector<Scenario> crowd_scenarios();
 std::vector<Scenario> cut_scenarios();
 std::vector<Scenario> failover_scenarios();
-std::vector<Scenario> hearing_scenarios();
+std::vector<Scenario> suspect_scenarios();
 std::vector<Scenario> hop_scenarios();
 std::vector<Scenario> lease_scenarios();
 std::vector<Scenario> page_scenarios();

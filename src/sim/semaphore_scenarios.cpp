@@ -188,6 +188,9 @@ void cut_off_unlock_never_returns(Simulation& sim) {
     s.expect(s.call(holder, operate(set, op(0, change, SEM_UNDO))).value == 0);
   const Action heal = s.faults.isolate({machine_of(holder)});
   const Stage::Answer unlock = s.begin(holder, operate(set, op(0, 1, SEM_UNDO)));
+  s.expect(s.call(other, get_value(set, 0)).value == 0);
+  s.await_suspicion(holder);
+  sim.run_for(100ms);  // for the home to hear of it
   s.expect(s.call(other, get_value(set, 0)).value == 1 && s.is_expelled(holder) && !*unlock);
   heal();
   s.await_health();

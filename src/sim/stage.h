@@ -48,6 +48,9 @@ class Stage {
   void expect(bool kept, Where where = Where::current()) const;
   void await(const std::function<bool()>& done, Where where = Where::current());
   void await_health() { cluster.await_health(cluster.living(), 30s); }
+  void await_suspicion(const Process& process) {
+    await([&] { return cluster.map().find(process.programs().agent().id())->suspected; });
+  }
   bool is_expelled(const Process& process) const;
 
  private:

@@ -4,6 +4,7 @@ import ctypes
 import fcntl
 import mmap
 import os
+import select
 import signal
 import struct
 from pathlib import Path
@@ -199,28 +200,36 @@ def test_an_end_frees_its_own_pin_and_is_settled_for_whoever_saw_it(world, end, 
 
 @pytest.mark.parametrize("end", ["exit", "exec"])
 def test_an_undo_a_detach_and_the_runner_outwait_a_pin_that_outlasts_the_process(world, end):
-    pinner = Pinner(world)
+    pinner, counter = Pinner(world), world.spawn(1)
     with pinner.pipe.open():
         assert world.victim(ENDS[end]) == "ended"
-        assert pinner.value_and_nattch(world.observer) == (0, 1)
+        world.observer.begin(f"semctl({pinner.lock}, GETVAL)")
+        counter.begin(f"nattch({pinner.segment})")
+        waiting = [counter.link] if end == "exec" else [counter.link, world.observer.link]
+        assert not select.select(waiting, [], [], 3.5)[0]
         assert world.victim.runner.poll() is None
-    eventually(lambda: pinner.value_and_nattch(world.observer) == (end != "exec", 0))
+    assert (world.observer.result(), counter.result()) == (end != "exec", 0)
     assert pinner.saved() > pinner.saved_before
     assert end == "exec" or world.victim.runner.wait(60) == 0
 
 
+def test_a_process_that_keeps_its_pin_and_a_lock_through_exec_can_end(world):
+    pinner = Pinner(world)
+    world.victim(f"os.set_inheritable(os.open('{pinner.pipe}', os.O_RDWR), True)")
+    assert world.victim("os.execv('/bin/true', ['true'])") == "ended"
+    assert world.victim.runner.wait(60) == 0
+    assert pinner.value_and_nattch(world.observer) == (1, 0)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: end-passes-pinned-page")
-def test_an_end_beside_a_lasting_pin_is_not_seen_before_its_undo(world):
+def test_an_end_beside_a_lasting_pin_is_not_seen_before_its_save(world):
     pinner = Pinner(world)
     with pinner.pipe.open():
-        world.victim.kill()
-        assert pinner.value_and_nattch(world.observer) == (1, 0)
+        world.victim.kill_unseen()
+        assert not world.victim.is_seen_to_end(60)
 
 
-LATE_FORK = pytest.mark.xfail(raises=AssertionError, reason="known issue: fork-sets-last-pid-late")
-
-
-@pytest.mark.parametrize("change", ["shmdt", pytest.param("fork", marks=LATE_FORK)])
+@pytest.mark.parametrize("change", ["shmdt", "fork"])
 def test_an_end_after_a_change_on_a_slow_node_sets_the_last_pid(world, change):
     id, leaver = world.segment(), world.spawn(1)
     assert leaver(f"shmat({id})") == 0

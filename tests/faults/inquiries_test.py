@@ -1,4 +1,4 @@
-"""Faults while a home asks a holder's node whether it still lives. The test carries the news of each death."""
+"""Faults while calls count the holders on a silent node. The test carries the news of each death."""
 
 import ast
 import contextlib
@@ -71,9 +71,9 @@ class Puppet:
         with pytest.raises(Ended):
             self.result()
 
-    def runs(self):
+    def runs(self, line="True"):
         with contextlib.suppress(Ended):
-            return self("True")
+            return self(line)
         return False
 
 
@@ -138,14 +138,17 @@ def test_a_node_fails_during_an_inquiry(scenario, role, fault):
         run.up.remove(victim)
         if (role, fault) != ("asked", "crash"):
             run.cluster.drill("resume", asked)
-        if role != "asked":
+        if role == "asked":  # once the home suspects that node, this waits for its undo
+            wait_for("the undo", lambda: witness(f"semctl({objects.set}, GETVAL, 2)") == 5)
+        else:
             doomed.await_end()
-            for observer, question in late_observers.items():
-                observer.begin(question)
+        for observer, question in late_observers.items():
+            observer.begin(question)
+        if role != "asked":
             leaver.await_end()
             assert witness(f"semctl({objects.set}, GETVAL, 2)") == 5
         counts = [observer.result() for observer in observers]
-        late_counts = [observer.result() for observer in late_observers if role != "asked"]
+        late_counts = [observer.result() for observer in late_observers]
         run.await_expulsion(victim)
         run.restart(victim) if fault == "crash" else run.heal()
         run.rejoin(victim)
@@ -156,7 +159,7 @@ def test_a_node_fails_during_an_inquiry(scenario, role, fault):
         right = {1} if survived else {0} if role == "asked" else {0, 1}
         assert set(late_counts) <= right, late_counts
         # As on Linux, a call that began before anyone could see the end may count the killed process.
-        assert set(counts) <= (right if role == "asked" else right | {2}), counts
+        assert set(counts) <= right | {1, 2}, counts
         assert [observer(question) for observer, question in observers.items()] == [int(survived)] * 4
         assert witness(f"semctl({objects.set}, GETVAL, 2)") == 5
     run.verdict()
@@ -167,13 +170,17 @@ def watch_holders(run, objects, draw, done):
     deaths = 0
     while not done.is_set():
         with contextlib.ExitStack() as cleanup, contextlib.suppress(Ended):
-            holder, observer = (Puppet(run, node, cleanup) for node in draw.sample(range(run.cluster.nodes), 2))
+            here, there = draw.sample(range(run.cluster.nodes), 2)
+            neighbour, holder, observer = (Puppet(run, node, cleanup) for node in (here, here, there))
             objects.hold(holder)
             for _ in range(draw.randrange(100)):
                 question = draw.choice(objects.questions()[:3])
                 count = observer(question)
                 assert holder("True") and count == 1, question
             holder.kill()
+            if not neighbour.runs(f"semctl({objects.set}, GETVAL) >= 0"):
+                # Its machine has crashed, and such a machine's processes end at its expulsion.
+                wait_for("the end of a crashed holder", lambda: not any(map(observer, objects.questions())))
             for question in draw.sample(objects.questions(), 4):
                 assert observer(question) == 0, question
             deaths += 1

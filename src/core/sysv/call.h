@@ -146,10 +146,9 @@ struct CountMappings {
   int32_t id = 0;
   int32_t change = 0;
   CallId failed = 0;     // the Attach that it takes back, if any; then it sets nothing else
-  bool ended = false;    // by exit or exec
   bool awaited = false;  // nobody can know of it before its answer
 
-  KS_FIELDS(id, change, failed, ended, awaited)
+  KS_FIELDS(id, change, failed, awaited)
 };
 
 // Asks which nodes map a segment. The result's data is an encoded std::vector<Origin>.

@@ -73,13 +73,6 @@ struct OfferId {
   KS_FIELDS(map_version, number)
 };
 
-// What a home may ask a node about; see Inquiry.
-enum class Matter : uint8_t {
-  Undo,      // processes that have ended
-  Sleepers,  // threads that were asleep on its sets, and have ended or stopped
-  Mappings,  // processes that have ended or called exec
-};
-
 // ---- Commands ----
 
 // Invoke::interrupted, for a call whose thread was gone before the call left its node. It does nothing.
@@ -131,8 +124,9 @@ struct EndUndo {
   CallId call = 0;
   UndoList list = 0;
   int32_t pid = 0;
+  bool deferred = false;  // the sets that it would change only wait, until the same comes without this
 
-  KS_FIELDS(call, list, pid)
+  KS_FIELDS(call, list, pid, deferred)
 };
 
 // To the quota server. The first tally is that of the new object's home; after a recount the others follow.
@@ -206,12 +200,12 @@ struct AttachNews {
   KS_FIELDS(segment, succeeded, question)
 };
 
-// To a Question, once the node has reported all that it knows.
-struct Answer {
-  Matter matter = Matter::Undo;
+// Answers an AskRecount, once the node has reported every change to its mappings.
+struct Recounted {
+  KeySpaceId space = kDefaultSpace;
   Ticket number = 0;
 
-  KS_FIELDS(matter, number)
+  KS_FIELDS(space, number)
 };
 
 // Answered with Done, which comes after every offer made so far.
@@ -222,7 +216,7 @@ struct Ping {
 };
 
 using Command =
-    std::variant<Invoke, Update, EndUndo, Admit, Survey, Inspect, AttachNews, Freed, Answer, Ping, Swept,
+    std::variant<Invoke, Update, EndUndo, Admit, Survey, Inspect, AttachNews, Freed, Recounted, Ping, Swept,
                  AskRemoved, Reminder, Configure, Configured, Borrow, Lend, Delivered, Copy, ReadCopy, Adopt>;
 
 // ---- Notices ----
@@ -270,23 +264,12 @@ struct Removed {
   KS_NO_FIELDS
 };
 
-struct Question {
-  Matter matter = Matter::Undo;
+// See Recount.
+struct AskRecount {
+  KeySpaceId space = kDefaultSpace;
   Ticket number = 0;
 
-  KS_FIELDS(matter, number)
-};
-
-// For the agent's log: the home cannot tell in which order two things happened.
-struct Caution {
-  enum class Cause : uint8_t { LastPid, TwoEnds };
-
-  Cause cause = Cause::LastPid;
-  int32_t pid = 0;
-  Kind kind = Kind::Set;
-  int32_t object = 0;
-
-  KS_FIELDS(cause, pid, kind, object)
+  KS_FIELDS(space, number)
 };
 
 // The call would create an object beyond the home's quota. It is to ask the quota server, then come back with
@@ -358,8 +341,8 @@ struct Crowded {
 
 struct Notice {
   using Body = std::variant<Done, Offer, NeedPermit, Verdict, Tally, std::vector<ObjectStatus>, Crowded,
-                            AskAttachers, Free, Removed, Question, Caution, Sweep, Remind, Reminder,
-                            SpaceConfig, NeedMemory, MemoryLoan, Expired>;
+                            AskAttachers, Free, Removed, AskRecount, Sweep, Remind, Reminder, SpaceConfig,
+                            NeedMemory, MemoryLoan, Expired>;
 
   CallId call = 0;
   Body body;

@@ -33,10 +33,7 @@ Dispatcher::Dispatcher(os::EventLoop& loop, sysv::Caller& caller, Lives& lives, 
       limits_of_([limits](sysv::KeySpaceId) { return limits; }),
       call_file_(loop, *this),
       node_proc_(node_proc),
-      greet_newcomers_(std::move(greet_newcomers)),
-      lookout_(clock_, lives, std::bind_front(&Dispatcher::examine_sleeper, this)) {
-  caller_.set_lookout(&lookout_);
-}
+      greet_newcomers_(std::move(greet_newcomers)) {}
 
 Thread* Dispatcher::seat(Process& process, pid_t host_tid, int32_t tid, Rights rights, Intent intent) {
   dismiss({process.id, host_tid});
@@ -104,12 +101,11 @@ void Dispatcher::on_call(const Ioctl& ioctl) {
 
 bool Dispatcher::poll() {
   copier_.poll();
-  if (arrivals_.empty() && woken_.empty() && deadlines_.empty() && lookout_.idle()) return false;
+  if (arrivals_.empty() && woken_.empty() && deadlines_.empty()) return false;
   const Time now = clock_.now();
-  bool worked = has_new_arrivals_ || !woken_.empty() || now >= lookout_.next_look();
+  bool worked = has_new_arrivals_ || !woken_.empty();
   take_arrivals(now);
   review_woken();
-  if (now >= lookout_.next_look()) lookout_.take_looks(now);
   while (!deadlines_.empty() && deadlines_.begin()->first <= now) {
     caller_.interrupt(deadlines_.extract(deadlines_.begin()).value().second, EAGAIN);
     worked = true;
@@ -120,7 +116,7 @@ bool Dispatcher::poll() {
 Time Dispatcher::prepare_to_sleep() {
   if (has_new_arrivals_ || !woken_.empty()) return Time::min();
   return std::min({arrivals_.empty() && copier_.idle() ? kNever : loop_.turn_time() + kHoldStep,
-                   deadlines_.empty() ? kNever : deadlines_.begin()->first, lookout_.next_look()});
+                   deadlines_.empty() ? kNever : deadlines_.begin()->first});
 }
 
 // More may arrive meanwhile. They wait for the next turn.
@@ -208,8 +204,8 @@ void Dispatcher::start(Thread& thread, const Ioctl& ioctl, Time now) {
       lives_.adopt_children(thread.process, thread.host_tid);
       return finish(thread, 0);
     case Op::Unshare:
-      lives_.leave_undo_list(thread.process);
-      return caller_.when_settled([done = finish_later(thread)] { done(0); });
+      thread.call->inert = false;
+      return lives_.leave_undo_list(thread.process, [done = finish_later(thread)] { done(0); });
     default:
       return forward(thread, frame);
   }

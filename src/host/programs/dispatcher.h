@@ -1,6 +1,6 @@
 #pragma once
 
-#include "programs/lookout.h"
+#include "programs/lives.h"
 #include "programs/output_copier.h"
 #include "programs/precedence.h"
 #include "programs/thread_table.h"
@@ -13,7 +13,6 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
  public:
   Dispatcher(os::EventLoop& loop, sysv::Caller& caller, Lives& lives, const Limits& limits, int node_proc,
              std::function<bool()> greet_newcomers);
-  ~Dispatcher() override { caller_.set_lookout(nullptr); }
 
   // Gives a thread a new slot, in place of any that it had. Null if that would pass a limit.
   Thread* seat(Process& process, pid_t host_tid, int32_t tid, Rights rights, Intent intent);
@@ -65,7 +64,6 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   void on_interrupt(pid_t host_tid) override;
   bool is_running(sysv::CallId call) override;
   bool can_claim(sysv::CallId call) override;
-  bool examine_sleeper(sysv::CallId call, bool last_try);  // see Lookout
   bool is_node_frozen() const { return frozen_until_ == kNever || (freeze_probe_ && freeze_probe_()); }
   Disturbance disturbance_of(const Thread& thread) const;
   void note_interrupt(Thread& thread);
@@ -125,7 +123,6 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   std::vector<pid_t> woken_;  // host tids of threads to review
   Precedence precedence_;
   absl::btree_map<uint64_t, SleepCheck> sleep_checks_;
-  Lookout lookout_;
   OutputCopier copier_;
   uint64_t last_serial_ = 0;
   std::function<bool()> freeze_probe_;

@@ -171,12 +171,6 @@ bool Dispatcher::must_yield_to_handler(Thread& thread) {
   return thread.call->yields_to_handler;
 }
 
-bool Dispatcher::examine_sleeper(sysv::CallId call, bool last_try) {
-  if (!calls_.contains(call) || is_running(call)) return true;
-  if (last_try) caller_.withdraw(call);
-  return last_try;
-}
-
 // A thread sends its interrupt only once it runs, which may be long after the signal.
 void Dispatcher::settle_signalled(int32_t target, const Thread* sender, std::function<void()> done) {
   const std::shared_ptr<void> settled(nullptr, [self = std::weak_ptr(self_), done = std::move(done)](void*) {

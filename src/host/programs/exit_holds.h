@@ -14,25 +14,22 @@ using ExitHold = std::shared_ptr<void>;
 // Stands for a process that the agent has never identified, such as one in a pid namespace of its own.
 inline constexpr int32_t kUnknownProcess = 0;
 
-// Stands for all that were let go before their undo and detaches could leave. Answers to homes wait for it.
-inline constexpr int32_t kEarlyLeavers = -1;
-
-// What each process's exit has to wait for, by pid. A hold may outlive this, and then means nothing.
+// What has to be waited for, by pid or by key space. A hold may outlive this, and then means nothing.
 class ExitHolds {
  public:
-  ExitHold take(int32_t pid);
+  ExitHold take(int64_t key);
   bool empty() const { return entries_->empty(); }
-  bool holds(int32_t pid) const { return entries_->contains(pid); }
+  bool holds(int64_t key) const { return entries_->contains(key); }
 
-  // Calls `done` once the process has no hold, at once if it has none.
-  void when_free(int32_t pid, std::function<void()> done);
+  // Calls `done` once the key has no hold, at once if it has none.
+  void when_free(int64_t key, std::function<void()> done);
 
  private:
   struct Entry {
     std::weak_ptr<void> hold;
     std::vector<std::function<void()>> waiters;
   };
-  using Entries = absl::flat_hash_map<int32_t, Entry>;
+  using Entries = absl::flat_hash_map<int64_t, Entry>;
 
   std::shared_ptr<Entries> entries_ = std::make_shared<Entries>();
 };

@@ -176,11 +176,17 @@ std::shared_ptr<ExitHold> Lives::hold_for_saves(Process& process) {
 }
 
 ExitHold Lives::let_go_early(ProcessId id) {
-  ExitHold answers = holds_.take(kEarlyLeavers);
-  Process& process = processes_.at(id);
-  process.left_early = process.is_exiting;
-  if (const std::shared_ptr<ExitHold> hold = process.hold.lock()) hold->reset();
-  return answers;
+  const Process& process = processes_.at(id);
+  ExitHold recounts = early_leavers_.take(static_cast<int64_t>(process.space));
+  const auto let_go = [this, id] {
+    Process* leaver = find(id);
+    if (leaver == nullptr) return;  // the save has ended meanwhile
+    leaver->left_early = leaver->is_exiting;
+    if (const std::shared_ptr<ExitHold> hold = leaver->hold.lock()) hold->reset();
+  };
+  const bool undoes = process.is_exiting && undo_users_[process.undo] == 1;
+  undoes ? caller_.announce_end(process.undo, process.pid, let_go) : let_go();
+  return recounts;
 }
 
 void Lives::on_ended(ProcessId id) {
@@ -243,7 +249,7 @@ void Lives::report_exit(ProcessId id, std::function<void()> undone) {
 }
 
 void Lives::release(sysv::UndoList list, int32_t pid, std::function<void()> undone) {
-  if (--undo_users_[list] > 0) return;
+  if (--undo_users_[list] > 0) return undone ? undone() : void();
   undo_users_.erase(list);
   caller_.end_undo_list(list, pid, std::move(undone));
 }
@@ -282,12 +288,12 @@ void Lives::adopt_children(Process& parent, pid_t host_tid) {
   }
 }
 
-void Lives::leave_undo_list(Process& process) {
+void Lives::leave_undo_list(Process& process, std::function<void()> undone) {
   const auto status = proc::status(process.host_pid);
-  if (!status || status->threads > 1) return;  // the other threads keep the list
+  if (!status || status->threads > 1) return undone();  // the other threads keep the list
   const sysv::UndoList old = std::exchange(process.undo, ++last_id_);
   ++undo_users_[process.undo];
-  release(old, process.pid);
+  release(old, process.pid, std::move(undone));
 }
 
 }  // namespace keyspan::programs

@@ -65,7 +65,9 @@ class Lives {
   ExitHold let_go_early(ProcessId id);
   bool notice_exit(ProcessId id);
 
-  void after_early_leavers(std::function<void()> done) { holds_.when_free(kEarlyLeavers, std::move(done)); }
+  void after_early_leavers(sysv::KeySpaceId space, std::function<void()> done) {
+    early_leavers_.when_free(static_cast<int64_t>(space), std::move(done));
+  }
 
   // The same as hold_exit(), for an exit or exec that is held before it has given up its memory.
   void hold_departure(int32_t pid, proc::Departure departure, std::function<void()> let_go);
@@ -91,7 +93,7 @@ class Lives {
   bool is_later_thread_executing(const Process& process) const;
   bool any_executing() const { return !executing_.empty(); }
   void adopt_children(Process& parent, pid_t host_tid);
-  void leave_undo_list(Process& process);
+  void leave_undo_list(Process& process, std::function<void()> undone);
 
  private:
   Process& add(pid_t host_tid, const proc::Status& status, sysv::KeySpaceId space, os::Fd pidfd);
@@ -114,6 +116,7 @@ class Lives {
   const ino_t pid_namespace_;
   const SpaceFinder space_of_;
   ExitHolds holds_;
+  ExitHolds early_leavers_;  // by key space
 
   absl::node_hash_map<ProcessId, Process> processes_;
   absl::btree_map<int32_t, ProcessId> by_pid_;

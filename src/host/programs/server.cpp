@@ -7,6 +7,7 @@
 #include "programs/dispatcher.h"
 #include "programs/door.h"
 #include "programs/exit_words.h"
+#include "programs/recounter.h"
 #include "programs/signal_relay.h"
 
 namespace keyspan::programs {
@@ -51,6 +52,7 @@ class Server::Parts final : public os::Task {
         lives(loop, caller, pids, namespaces),
         dispatcher(loop, caller, lives, settings.limits, namespaces.proc,
                    [this] { return door_.catch_up(); }),
+        recounter(loop.clock(), caller, lives),
         exit_words(loop, lives, run_dir),
         signal_relay(loop, namespaces.pid),
         ipc_namespace_(proc::namespace_of(gettid(), "ipc")),
@@ -62,7 +64,8 @@ class Server::Parts final : public os::Task {
   ~Parts() override { loop.remove(*this); }
 
   bool poll() override {
-    const bool worked = dispatcher.poll();
+    bool worked = dispatcher.poll();
+    worked |= recounter.poll(loop.turn_time());
     if (lives.any_executing()) lives.notice_deaths();
     exit_words.poll(loop.turn_time());
     lives.look_for_exits(loop.turn_time());
@@ -78,7 +81,8 @@ class Server::Parts final : public os::Task {
   }
   Time prepare_to_sleep() override {
     const Time next_look = lives.any_executing() ? loop.clock().now() + kExecInterval : next_sweep_;
-    return std::min({dispatcher.prepare_to_sleep(), next_look, lives.next_look(), exit_words.next_look()});
+    return std::min({dispatcher.prepare_to_sleep(), next_look, lives.next_look(), exit_words.next_look(),
+                     recounter.next_try()});
   }
 
   os::EventLoop& loop;
@@ -88,6 +92,7 @@ class Server::Parts final : public os::Task {
   const pid_t first_process;
   Lives lives;
   Dispatcher dispatcher;
+  Recounter recounter;
   ExitWords exit_words;
   SignalRelay signal_relay;
 

@@ -144,7 +144,7 @@ class Server {
   ExitHold delay_exit(int32_t pid);
 
   // Lets a process's exit or exec go on, although its pages are still being saved. Its on_exit and its undo
-  // still wait, and no on_departure comes. No home's question is answered while the result lasts.
+  // still wait, and no on_departure comes. Its key space's recounts wait while the result lasts.
   ExitHold let_go_early(ProcessId process);
 
   // Whether the process has begun to exit. If so its on_exit comes, perhaps at once.

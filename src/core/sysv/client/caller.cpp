@@ -251,11 +251,7 @@ void Caller::on_notice(ShardId shard, const Bytes& notice) {
     return remind_of_removals(shard, port_, gatherer_, ++last_id_);
   if (const auto* ask = std::get_if<AskAttachers>(&decoded->body))
     return port_.submit(shard, encode_command(AttachNews{ask->segment, 0, ask->question}));
-  if (const auto* question = std::get_if<Question>(&decoded->body)) return on_question(shard, *question);
-  if (const auto* caution = std::get_if<Caution>(&decoded->body)) {
-    if (lookout_ != nullptr) lookout_->on_caution(*caution);
-    return;
-  }
+  if (const auto* question = std::get_if<AskRecount>(&decoded->body)) return on_question(shard, *question);
   if (!calls_.contains(call)) return gatherer_.hear(shard, call, std::move(decoded->body));
   std::visit(Overloaded{
                  [&](Done& done) { on_done(call, std::move(done)); },
@@ -329,21 +325,11 @@ bool Caller::claim(CallId call) {
   return true;
 }
 
-void Caller::on_question(ShardId shard, const Question& question) {
-  const std::function<void()> answer = [this, shard, question] {
-    port_.submit(shard, encode_command(Answer{question.matter, question.number}));
-  };
-  // A withdrawal or a detach is submitted at once, but an undo only when its process's calls have ended.
-  const std::function<void()> looked =
-      question.matter != Matter::Undo ? answer : [this, shard, answer] { after_ends({shard}, answer); };
-  if (lookout_ == nullptr) return looked();
-  std::vector<CallId> sleepers;
-  if (question.matter == Matter::Sleepers) {
-    sleepers = calls_where([&](const Pending& pending) {
-      return pending.shard == shard && pending.kind == Kind::Set && pending.may_sleep;
-    });
-  }
-  lookout_->look(question.matter, std::move(sleepers), while_alive(looked));
+void Caller::on_question(ShardId shard, const AskRecount& question) {
+  const std::function<void()> answer = while_alive([this, shard, question] {
+    port_.submit(shard, encode_command(Recounted{question.space, question.number}));
+  });
+  recounter_ ? recounter_(question.space, answer) : answer();
 }
 
 void Caller::on_shard_lost(ShardId shard) {
@@ -483,6 +469,13 @@ bool Caller::go_round(Pending& pending, ShardId lost) {
 bool Caller::may_have_adjustments(UndoList list) const {
   const auto found = lists_.find(list);
   return found != lists_.end() && !found->second.shards.empty();
+}
+
+void Caller::announce_end(UndoList list, int32_t pid, std::function<void()> done) {
+  if (!may_have_adjustments(list)) return done();
+  const CallId id = ++last_id_;
+  gatherer_.gather(id, EndUndo{id, list, pid, true}, lists_.at(list).shards,
+                   [done = std::move(done)](const auto&) { done(); });
 }
 
 void Caller::end_undo_list(UndoList list, int32_t pid, std::function<void()> undone) {

@@ -38,17 +38,8 @@ class Waiter {
   virtual bool is_running(CallId call) { return can_claim(call); }
 };
 
-// What watches the node's processes, for the homes.
-class Lookout {
- public:
-  virtual ~Lookout() = default;
-
-  // Reports every end that anyone could have seen, and withdraws those of `sleepers` whose threads have ended
-  // or stopped. Then calls `done`.
-  virtual void look(Matter matter, std::vector<CallId> sleepers, std::function<void()> done) = 0;
-
-  virtual void on_caution(const Caution& /*caution*/) {}
-};
+// Has every change to a key space's mappings reported that anyone could have seen, and then calls `done`.
+using Recounter = std::function<void(KeySpaceId, std::function<void()> done)>;
 
 // What calls need of the page layer.
 class PageHooks {
@@ -99,7 +90,7 @@ class Caller final : public ShardClient {
   void catch_up(CallId call, std::function<void()> done);
 
   // Without one, a home's questions are answered from what has been reported.
-  void set_lookout(Lookout* lookout) { lookout_ = lookout; }
+  void set_recounter(Recounter recounter) { recounter_ = std::move(recounter); }
 
   // The program has mapped what an Attach with `may_fail` gave it. Nothing need wait for this.
   void confirm_attach(int32_t segment, CallId attach);
@@ -108,6 +99,10 @@ class Caller final : public ShardClient {
   // those calls are settled. If nobody can see the end before `undone` is called, nothing else waits for it.
   void end_undo_list(UndoList list, int32_t pid, std::function<void()> undone = nullptr);
   bool may_have_adjustments(UndoList list) const;
+
+  // For an end that will be seen before end_undo_list. Calls `done` once the sets that it will change wait
+  // for it.
+  void announce_end(UndoList list, int32_t pid, std::function<void()> done);
 
   // A user of the list has something under way, such as a store at a page's shard, that its undo must follow.
   void begin_work(UndoList list) { ++lists_[list].calls; }
@@ -215,7 +210,7 @@ class Caller final : public ShardClient {
   void on_expired(CallId call, const Expired& expired);
   void check_after_wait(const Invoke& invoke);
   bool claim(CallId call);  // its last offer; false if it is withdrawn instead
-  void on_question(ShardId shard, const Question& question);
+  void on_question(ShardId shard, const AskRecount& question);
   void on_permit_needed(CallId call, NeedPermit need);
   void on_verdict(CallId call, const Verdict& verdict);
   void on_memory_needed(ShardId home, NeedMemory need);
@@ -233,7 +228,7 @@ class Caller final : public ShardClient {
   Settings settings_;
   ShardPort& port_;
   PageHooks& pages_;
-  Lookout* lookout_ = nullptr;
+  Recounter recounter_;
   CallId last_id_ = 0;  // also numbers gatherings, ends and what waits for them
   PrivateHomes private_homes_;
   ExpiryPolicy expiry_policy_;

@@ -11,12 +11,12 @@
 
 namespace keyspan::sysv {
 
-// Holds back whatever could carry news of a process's end, until the homes have confirmed what that end did.
-// That spares the homes most doubts about which came first, the end or a call.
+// Holds back whatever could carry news of a change to mappings, or of an end that the kernel did not hold,
+// until the homes have confirmed it.
 //
-// An end that takes too long is *overdue*, and holds up no bystander. Its homes ask this node before they
-// give an answer that it could change (see Inquiry), and they get its commands before any later ones. It
-// still holds what could overtake an undo that has not left the node.
+// One that takes too long is *overdue*, and holds up no bystander. Its homes get its commands before any
+// later ones of this node, and a segment's asks before it shows the count (see Recount). It still holds what
+// could overtake an undo that has not left the node.
 //
 // Ends and held actions take their numbers from one rising counter.
 class EndBarrier {

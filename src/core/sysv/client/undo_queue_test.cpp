@@ -40,11 +40,10 @@ class ManyEnds : public testing::Test {
 TEST_F(ManyEnds, FewGoAtOnceAndNoCallOvertakesTheRest) {
   EXPECT_EQ(under_way(), UndoQueue::kMostUnderWay);
   const Thread& near = c.call(1, control(Kind::Set, sets.front(), GETVAL));
-  const Thread& far = c.call(2, control(Kind::Set, sets.back(), GETVAL));
   c.node(1).silent = false;
   while (c.deliver()) ASSERT_LE(under_way(), UndoQueue::kMostUnderWay + 2);
   EXPECT_EQ(near.value(), 0);
-  EXPECT_EQ(far.value(), 0);
+  EXPECT_EQ(c.call(2, control(Kind::Set, sets.back(), GETVAL)).value(), 0);
 }
 
 TEST_F(ManyEnds, SilenceOnlySlowsThem) {

@@ -5,35 +5,13 @@
 
 namespace keyspan::sysv {
 
-void Inquiry::visit_calls(CallVisitor visit) const {
-  for (const Hearing& hearing : hearings_) {
-    if (const auto* call = std::get_if<Call>(&hearing.held)) visit(*call);
-  }
-}
-
-// Whoever is awaited has been asked.
-void Inquiry::check_invariants(const StepContext& context) const {
-  for (const Hearing& hearing : hearings_) {
-    bool waits = false;
-    for (const Witness& witness : hearing.awaited) {
-      if (has_spoken(witness, hearing.arrived, hearing.force, context)) continue;
-      waits = true;
-      const auto testimony = testimonies_.find(witness);
-      KS_CHECK(testimony != testimonies_.end() && testimony->second.asked != 0);
-      KS_CHECK(testimony->second.wanted >= hearing.arrived);
-    }
-    KS_CHECK(waits);
-  }
-}
-
 template <class Object>
 void ObjectTable<Object>::check_invariants(const StepContext& context) const {
   absl::btree_set<std::pair<Origin, CallId>> waiting;
   const auto waits_in_one_place = [&](const Call& call) {
     KS_CHECK(waiting.emplace(call.from, call.id).second);
   };
-  inquiry_.check_invariants(context);
-  inquiry_.visit_calls(waits_in_one_place);
+  recount_.check_invariants(context);
 
   for (const auto& each : entries_) {
     const Entry& entry = each.second;
@@ -51,7 +29,8 @@ void ObjectTable<Object>::check_invariants(const StepContext& context) const {
       if (const auto* call = std::get_if<Call>(&task)) waits_in_one_place(*call);
     }
     // Some node's word will move the backlog on.
-    bool awaits_word = entry.object.has_offers() || postponed_.contains(header.id);
+    bool awaits_word = entry.object.has_offers() || !context.suspects.empty() ||
+                       (entry.undos_waiting > 0 && std::get<Undo>(entry.backlog.front()).deferred);
     if constexpr (kIsSet) awaits_word |= entry.object.doubts() > 0;
     KS_CHECK(entry.backlog.empty() || awaits_word);
   }

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <list>
+#include <ranges>
 
-#include "sysv/home/inquiry.h"
 #include "sysv/objects/semaphore_set.h"
 #include "sysv/rules.h"
 
@@ -16,21 +16,32 @@ struct ObjectEntry {
 
   using Task = std::variant<Call, Undo>;
 
-  Demand without_expelled(Demand demand) const {
-    for (const Task& task : backlog) {
-      const auto* undo = std::get_if<Undo>(&task);
-      if (undo == nullptr || undo->list) break;
-      std::erase(demand.witnesses, Witness{undo->origin, Matter::Undo});
-    }
-    return demand;
-  }
-
   // An undo goes before the calls that wait, since they may have heard of that end. An expelled node's goes
   // first of all.
   void enqueue(const Undo& undo) {
-    if (!object.has_list(undo)) return;
+    if (!object.has_list(undo) || (undo.deferred && object.semaphores().adjusted(undo).empty())) return;
+    for (Task& task : backlog | std::views::take(undos_waiting)) {
+      Undo& earlier = std::get<Undo>(task);
+      if (earlier.origin == undo.origin && (!undo.list || earlier.list == undo.list))
+        earlier.deferred = undo.deferred;
+    }
     backlog.emplace(std::next(backlog.begin(), undo.list ? undos_waiting : 0), undo);
     ++undos_waiting;
+  }
+
+  // An interrupt or a withdrawal, if its call is in the backlog.
+  void end_early(const Origin& from, const Update& update, const StepContext& context) {
+    const auto task = std::ranges::find_if(backlog, [&](const Task& waiting) {
+      const auto* call = std::get_if<Call>(&waiting);
+      return call != nullptr && call->from == from && call->id == update.call;
+    });
+    if (task == backlog.end()) return;
+    if (update.verb == Update::Verb::Interrupt) {
+      std::get<Call>(*task).interrupted = update.error;
+    } else {
+      context.reply(std::get<Call>(*task), -kNeverSlept);
+      backlog.erase(task);
+    }
   }
 
   bool holds_up(const Call& call, const StepContext& context) {
@@ -93,10 +104,9 @@ struct ObjectEntry {
   absl::btree_map<Uid, int64_t> lists_charged;
   std::list<Task> backlog;  // empty unless some node's word is awaited
   uint32_t undos_waiting = 0;
-  RunOrder order;
   bool removed = false;  // only within a step
 
-  KS_FIELDS(object, charged, counted, lists_charged, backlog, undos_waiting, order)
+  KS_FIELDS(object, charged, counted, lists_charged, backlog, undos_waiting)
 };
 
 }  // namespace keyspan::sysv

@@ -7,8 +7,8 @@
 
 #include "base/probe.h"
 #include "sysv/address.h"
-#include "sysv/home/inquiry.h"
 #include "sysv/home/object_entry.h"
+#include "sysv/home/recount.h"
 #include "sysv/home/registry.h"
 #include "sysv/home/slots.h"
 #include "sysv/keyspaces/closed_spaces.h"
@@ -24,7 +24,7 @@
 namespace keyspan::sysv {
 
 // One shard's objects of one kind: finds a command's object, and runs the command there once the object's
-// backlog and the inquiry let it.
+// backlog lets it.
 template <class Object>
 class ObjectTable {
  public:
@@ -39,7 +39,7 @@ class ObjectTable {
         slots_(birth) {}
 
   void call(Call call, const StepContext& context) {
-    call.entered = call.arrived = inquiry_.stamp();
+    if constexpr (kIsSegment) call.entered = call.arrived = recount_.stamp();
     if (std::holds_alternative<Get>(call.request)) return get(std::move(call), context);
     Entry* entry = find(call);
     if (entry == nullptr) return context.reply(call, -EINVAL);
@@ -48,55 +48,28 @@ class ObjectTable {
   }
 
   void update(const Origin& from, const Update& update, const StepContext& context) {
-    if (update.verb == Update::Verb::Withdraw && standstill_.withdraw(from, update.call, context)) return;
-    const bool ends = update.verb == Update::Verb::Interrupt || update.verb == Update::Verb::Withdraw;
-    if (Call* held = ends ? inquiry_.find(from, update.call) : nullptr) {
-      if (inquiry_.end_early(*held, update, context)) inquiry_.erase(*held);
+    const bool withdraws = update.verb == Update::Verb::Withdraw;
+    if (withdraws &&
+        (standstill_.withdraw(from, update.call, context) || recount_.withdraw(from, update.call, context)))
       return;
-    }
     Entry* entry = find(update.object, false);
     if (entry == nullptr) return;
-    if (ends) {
-      const auto task = std::ranges::find_if(entry->backlog, [&](const Task& waiting) {
-        const auto* call = std::get_if<Call>(&waiting);
-        return call != nullptr && call->from == from && call->id == update.call;
-      });
-      if (task != entry->backlog.end() && inquiry_.end_early(std::get<Call>(*task), update, context))
-        entry->backlog.erase(task);
-    }
-    if constexpr (kIsSet) {
-      if (update.verb == Update::Verb::Interrupt) {
-        const Inquiry::HeldCommand interrupt{from, update, inquiry_.stamp()};
-        if (inquiry_.hold_command(interrupt, entry->without_expelled(entry->object.demand(from, update)),
-                                  context) ||
-            inquiry_.bar_interrupt(interrupt, context)) {
-          return;
-        }
-      }
-      if (update.verb == Update::Verb::Withdraw) {
-        const Ticket arrived = inquiry_.stamp();
-        ask_after(*entry, entry->object.note_withdrawal(from, update.call, arrived), arrived, context);
-      }
-    }
+    if (withdraws || update.verb == Update::Verb::Interrupt) entry->end_early(from, update, context);
     apply(*entry, from, update, context);
   }
 
   // Confirmed at once, even if a set must put it off: no later call can pass it there.
   void undo(const Origin& from, const EndUndo& end, const StepContext& context) {
-    const Undo undo = stamped({from, end.list, end.pid});
+    const Undo undo{from, end.list, end.pid, end.deferred};
     for_each([&](Entry& entry) {
-      ask_after(entry, entry.object.demand_after(undo), undo.arrived, context);
       entry.enqueue(undo);
       drain(entry, context);
     });
     confirm({from, end.call, 0, true}, context);
   }
 
-  void hear(const Origin& from, const Answer& answer, const StepContext& context) {
-    inquiry_.on_answer(from, answer, context);
-    for (const int32_t id : std::exchange(postponed_, {})) {
-      if (Entry* entry = find(id, false)) drain(*entry, context);
-    }
+  void hear(const Origin& from, const Recounted& answer, const StepContext& context) {
+    recount_.on_answer(from, answer, context);
     resume(context);
   }
 
@@ -106,14 +79,14 @@ class ObjectTable {
       return go_on(standstill_.on_survey(from, survey, context), context);
     }
     if (Registry* registry = survey.recalls ? registry_of(survey.space) : nullptr) registry->recall_quota();
-    Demand demand;
+    std::vector<Origin> sharers;
     if constexpr (kIsSegment) {
       for (const auto& [id, entry] : entries_) {
         if (entry.object.header.space == survey.space && (entry.object.header.mode & SHM_DEST) != 0)
-          std::ranges::copy(entry.object.sharers(), std::back_inserter(demand.witnesses));
+          std::ranges::copy(entry.object.sharers(), std::back_inserter(sharers));
       }
     }
-    if (!inquiry_.hold_command({from, survey, inquiry_.stamp()}, std::move(demand), context))
+    if (!recount_.hold_survey(from, survey, std::move(sharers), context))
       context.tell(from, survey.call, tally(survey, context));
   }
 
@@ -132,11 +105,11 @@ class ObjectTable {
         entry.object.set_standing(origin, standing, context);
       }
       if constexpr (kIsSet) {
-        if (expelled) entry.enqueue(stamped({origin, std::nullopt, 0}));
+        if (expelled) entry.enqueue({origin, std::nullopt});
       }
       drain(entry, context);
     });
-    if (expelled) inquiry_.expel(origin);
+    if (expelled) recount_.expel(origin);
     for (Call& rival : rivals) get(std::move(rival), context);
     resume(context);
     go_on(standstill_.set_standing(origin, standing), context);
@@ -224,7 +197,7 @@ class ObjectTable {
 
   void check_invariants(const StepContext& context) const;
 
-  KS_FIELDS(registries_, slots_, entries_, inquiry_, postponed_, standstill_)
+  KS_FIELDS(registries_, slots_, entries_, recount_, standstill_)
 
  private:
   static constexpr bool kIsSet = Object::kKind == Kind::Set;
@@ -295,8 +268,6 @@ class ObjectTable {
 
   void apply(Entry& entry, const Origin& from, const Update& update, const StepContext& context) {
     if constexpr (kIsSet) {
-      if (update.verb == Update::Verb::Interrupt || update.verb == Update::Verb::Withdraw)
-        entry.order.note(inquiry_.stamp(), true);
       const size_t doubts = entry.object.doubts();
       entry.object.update(from, update, context);
       if (update.verb == Update::Verb::Claim && entry.object.doubts() == doubts) return pay(entry, context);
@@ -304,12 +275,6 @@ class ObjectTable {
       entry.object.update(from, update, context);
     }
     drain(entry, context);
-  }
-
-  Undo stamped(Undo undo) {
-    undo.arrived = inquiry_.stamp();
-    undo.vouched = inquiry_.vouched({undo.origin, Matter::Undo});
-    return undo;
   }
 
   void confirm(const SemaphoreSet::Owed& owed, const StepContext& context) {
@@ -323,13 +288,6 @@ class ObjectTable {
     for (const SemaphoreSet::Owed& owed : entry.object.take_due()) confirm(owed, context);
   }
 
-  // Nothing waits for these answers. They show that a later end really is later.
-  void ask_after(Entry& entry, Demand demand, Ticket arrived, const StepContext& context) {
-    demand = entry.without_expelled(std::move(demand));
-    if (inquiry_.narrow(demand, arrived, context))
-      entry.object.spend(inquiry_.ask(demand, arrived, context), context);
-  }
-
   void readmit(Call&& call, const StepContext& context) {
     if (std::holds_alternative<Get>(call.request)) return get(std::move(call), context);
     Entry* entry = find(call);
@@ -341,18 +299,11 @@ class ObjectTable {
   }
 
   void resume(const StepContext& context) {
-    for (Inquiry::Held& held : inquiry_.release(context)) {
-      if (auto* call = std::get_if<Call>(&held)) {
-        readmit(std::move(*call), context);
-        continue;
-      }
-      const auto& waiting = std::get<Inquiry::HeldCommand>(held);
-      const auto& [from, command, entered] = waiting;
-      if (const auto* survey = std::get_if<Survey>(&command)) {
-        context.tell(from, survey->call, tally(*survey, context));
-      } else if (Entry* entry = find(std::get<Update>(command).object, false)) {
-        if (!inquiry_.bar_interrupt(waiting, context))
-          apply(*entry, from, std::get<Update>(command), context);
+    for (Recount::Held& held : recount_.release(context)) {
+      if (const auto* asked = std::get_if<Recount::HeldSurvey>(&held)) {
+        context.tell(asked->from, asked->survey.call, tally(asked->survey, context));
+      } else {
+        readmit(std::get<Call>(std::move(held)), context);
       }
     }
   }
@@ -360,16 +311,6 @@ class ObjectTable {
   // `visit` may remove the entry.
   void for_each(const std::function<void(Entry&)>& visit) {
     for (auto at = entries_.begin(); at != entries_.end();) visit((at++)->second);
-  }
-
-  // True if the undo must wait for witnesses.
-  bool postpone(const Entry& entry, const Undo& undo, const StepContext& context) {
-    Demand demand = entry.object.demand(undo);
-    if (!inquiry_.narrow(demand, undo.arrived, context)) return false;
-    KS_PROBE("sysv: an undo waits for witnesses");
-    inquiry_.ask(demand, undo.arrived, context);
-    postponed_.insert(entry.object.header.id);
-    return true;
   }
 
   void run_backlog(Entry& entry, const StepContext& context) {
@@ -388,8 +329,7 @@ class ObjectTable {
         return;
       } else if (call == nullptr) {
         const Undo& undo = std::get<Undo>(*task);
-        if (!object.commutes(undo) || postpone(entry, undo, context)) return;
-        entry.order.note(undo.arrived, true);
+        if (!object.commutes(undo) || object.holds_up(undo, context)) return;
         object.apply_one(undo, context);
         if (object.has_list(undo)) continue;
         --entry.undos_waiting;
@@ -441,13 +381,9 @@ class ObjectTable {
       KS_PROBE("sysv: a call expires");
       return context.tell(call.from, call.id, Expired{context.step.wall});
     }
-    if (inquiry_.hold_call(entry.object, entry.order, call, context)) return;
-    entry.order.note(call.arrived, !only_reads(call.request));
     if constexpr (kIsSegment) {
-      ask_after(entry, entry.object.note_use(call, inquiry_, context), call.arrived, context);
-      if (entry.object.count_fork(call, context) &&
-          inquiry_.hold_call(entry.object, entry.order, call, context))
-        return;
+      entry.object.count_fork(call, context);
+      if (recount_.hold_call(entry.object, call, context)) return;
     }
     if (const auto* control = std::get_if<Control>(&call.request)) {
       const uint32_t mode = entry.object.header.mode;
@@ -491,11 +427,7 @@ class ObjectTable {
   std::map<KeySpaceId, Registry> registries_;
   Slots slots_;
   std::map<int32_t, Entry> entries_;  // by id
-  Inquiry inquiry_;
-  absl::btree_set<int32_t> postponed_;  // objects with an undo that waits for an answer
-  // The last summons or offer that each node has answered. It sent its later calls after that, for live
-  // threads.
-  absl::btree_map<Origin, Ticket> present_at_;
+  Recount recount_;                   // only of segments
   Standstill standstill_;
 };
 

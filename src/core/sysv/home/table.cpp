@@ -136,9 +136,8 @@ class Table final : public Machine {
     sets_.undo(from, end, context);
   }
 
-  void handle(const Origin& from, const Answer& answer, const StepContext& context) {
-    answer.matter == Matter::Mappings ? segments_.hear(from, answer, context)
-                                      : sets_.hear(from, answer, context);
+  void handle(const Origin& from, const Recounted& answer, const StepContext& context) {
+    segments_.hear(from, answer, context);
   }
 
   void handle(const Origin& from, const Ping& ping, const StepContext& context) {

@@ -8,77 +8,24 @@
 
 namespace keyspan::sysv {
 
-std::vector<Witness> Segment::sharers() const {
-  std::vector<Witness> witnesses;
-  witnesses.reserve(mappings_.size());
-  for (const auto& [origin, number] : mappings_) witnesses.push_back({origin, Matter::Mappings});
-  return witnesses;
-}
-
-Demand Segment::demand(const Call& call, const Inquiry& inquiry, const StepContext& context) const {
-  const auto* control = std::get_if<Control>(&call.request);
-  if (control != nullptr && (control->command == IPC_STAT || stat_by_slot(*control) != StatBySlot::No))
-    return {sharers()};
-  const bool attaches = std::holds_alternative<Attach>(call.request);
-  if (control == nullptr && !attaches) return {};
-  Demand demand = attaches ? other_sharers(call.from, context) : Demand{{}, Demand::Force::Loose};
-  if ((header.mode & SHM_DEST) == 0) return demand;
-
-  // A removed segment exists while anyone maps it, so one witness is enough.
-  std::optional<Witness> chosen;
-  for (const Witness& sharer : sharers()) {
-    if (inquiry.vouched(sharer) >= call.arrived) return demand;
-    if (!context.suspects.contains(sharer.origin) && (!chosen || sharer.origin == call.from)) chosen = sharer;
-  }
-  if (!chosen) return {sharers()};
-  demand.witnesses.push_back(*chosen);
-  return demand;
-}
-
-Demand Segment::other_sharers(const Origin& origin, const StepContext& context) const {
-  if (second_ == context.now() && questions_ >= kSpareQuestionsPerSecond) return {{}, Demand::Force::Loose};
-  Demand demand{sharers(), Demand::Force::Once};
-  std::erase(demand.witnesses, Witness{origin, Matter::Mappings});
-  return demand;
-}
-
-void Segment::spend(uint32_t questions, const StepContext& context) {
-  questions_ = (std::exchange(second_, context.now()) == context.now() ? questions_ : 0) + questions;
-}
-
-Demand Segment::note_use(const Call& call, const Inquiry& inquiry, const StepContext& context) {
-  const auto* count = std::get_if<CountMappings>(&call.request);
-  if (count != nullptr ? count->failed != 0 || count->change == 0
-                       : !std::holds_alternative<Attach>(call.request))
-    return {};
-  if (count != nullptr && count->change > 0) forked_at_ = call.arrived;
-  if (count != nullptr && count->ended) {
-    // A node orders its own calls and ends.
-    const bool in_doubt = signer_ == call.from ? doubted_ == status_.lpid
-                                               : signed_at_ > inquiry.vouched({call.from, Matter::Mappings});
-    doubted_ = in_doubt ? call.subject.pid : 0;
-    told_ = 0;
-  } else if (doubted_ == call.subject.pid) {
-    doubted_ = 0;
-  }
-  signer_ = call.from;
-  signed_at_ = std::max(signed_at_, call.arrived);
-  return other_sharers(call.from, context);
+std::vector<Origin> Segment::sharers() const {
+  std::vector<Origin> origins;
+  origins.reserve(mappings_.size());
+  for (const auto& [origin, number] : mappings_) origins.push_back(origin);
+  return origins;
 }
 
 void Segment::answer(const Call& stat, int64_t value, const shmid_ds& description,
                      const StepContext& context) {
-  const int32_t pid = stat.subject.pid;
-  if (doubted_ != 0 && doubted_ == status_.lpid && std::exchange(told_, pid) != pid)
-    context.tell(stat.from, 0, Caution{Caution::Cause::LastPid, pid, kKind, header.id});
   times_.answer(stat, header.id, value, description, context);
 }
 
-bool Segment::count_fork(Call& call, const StepContext& context) {
+void Segment::count_fork(Call& call, const StepContext& context) {
   auto* mappings = std::get_if<CountMappings>(&call.request);
-  if (mappings == nullptr || mappings->change <= 0 || mappings->failed != 0) return false;
+  if (mappings == nullptr || mappings->change <= 0 || mappings->failed != 0) return;
+  forked_at_ = call.arrived;
+  changed_at_ = std::max(changed_at_, call.arrived);
   count(call.from, std::exchange(mappings->change, 0), call.subject.pid, context);
-  return true;
 }
 
 bool Segment::is_awaited_last_detach(const Call& call) const {
@@ -89,6 +36,7 @@ bool Segment::is_awaited_last_detach(const Call& call) const {
 
 void Segment::run(const Call& call, const StepContext& context) {
   const Subject& subject = call.subject;
+  if (!only_reads(call.request)) changed_at_ = std::max(changed_at_, call.arrived);
   if (const auto* attach = std::get_if<Attach>(&call.request)) {
     const uint32_t wanted = kRead | ((attach->flags & SHM_RDONLY) != 0 ? 0 : kWrite) |
                             ((attach->flags & SHM_EXEC) != 0 ? kExecute : 0);
@@ -109,10 +57,7 @@ void Segment::run(const Call& call, const StepContext& context) {
   } else if (std::holds_alternative<CountResident>(call.request)) {
     context.tell(call.from, call.id, Done{0, {}, may_have_pages() ? std::optional(info()) : std::nullopt});
   } else if (std::holds_alternative<FindSharers>(call.request)) {
-    std::vector<Origin> sharers;
-    sharers.reserve(mappings_.size());
-    for (const auto& [origin, number] : mappings_) sharers.push_back(origin);
-    context.reply(call, 0, encode(sharers));
+    context.reply(call, 0, encode(sharers()));
   } else {
     context.reply(call, -lock(std::get<Control>(call.request), subject.credentials));
   }

@@ -3,7 +3,6 @@
 #include <absl/container/btree_map.h>
 #include <sys/shm.h>
 
-#include "sysv/home/inquiry.h"
 #include "sysv/objects/attach_times.h"
 
 namespace keyspan::sysv {
@@ -29,22 +28,19 @@ class Segment {
 
   bool may_have_pages() const { return status_.atime != 0 || !mappings_.empty(); }
 
-  // Who must say that its mappings remain before the call can be answered, or the segment be counted.
-  Demand demand(const Call& call, const Inquiry& inquiry, const StepContext& context) const;
-  std::vector<Witness> sharers() const;
+  std::vector<Origin> sharers() const;
 
-  // Whether it waits behind another's hearing. A fork has happened, so only its answer can.
+  // The latest arrival that has changed the count of mappings.
+  Ticket changed_at() const { return changed_at_; }
+
+  // Whether it waits behind another's recount. A fork has happened, so only its answer can.
   bool can_be_barred(const Call& call) const {
     if (const auto* count = std::get_if<CountMappings>(&call.request)) return count->change == 0;
     return std::holds_alternative<Attach>(call.request) && forked_at_ < call.entered;
   }
 
-  // For each call as it runs. Gives those whose ends, if they have happened, should have set shm_lpid first.
-  Demand note_use(const Call& call, const Inquiry& inquiry, const StepContext& context);
-  void spend(uint32_t questions, const StepContext& context);
-
   // If the call tells of a fork, counts that, and leaves the call with nothing to do but be answered.
-  bool count_fork(Call& call, const StepContext& context);
+  void count_fork(Call& call, const StepContext& context);
 
   // Whether it would end the segment, and can wait as a removal can.
   bool is_awaited_last_detach(const Call& call) const;
@@ -61,14 +57,9 @@ class Segment {
 
   Header header;
 
-  KS_FIELDS(header, status_, mappings_, times_, signer_, signed_at_, forked_at_, doubted_, told_, second_,
-            questions_)
+  KS_FIELDS(header, status_, mappings_, times_, changed_at_, forked_at_)
 
  private:
-  // For the order of shm_lpid alone. Past that, an IPC_STAT that could be wrong says so.
-  static constexpr uint32_t kSpareQuestionsPerSecond = 8192;
-
-  Demand other_sharers(const Origin& origin, const StepContext& context) const;
   void add(const Origin& origin, int64_t change);
   void count(const Origin& origin, int64_t change, int32_t pid, const StepContext& context);
   int lock(const Control& control, const Credentials& who);
@@ -76,13 +67,8 @@ class Segment {
   SegmentStatus status_;
   absl::btree_map<Origin, int64_t> mappings_;  // all positive
   AttachTimes times_;
-  Origin signer_;  // of shm_lpid
-  Ticket signed_at_ = 0;
+  Ticket changed_at_ = 0;
   Ticket forked_at_ = 0;
-  int32_t doubted_ = 0;  // a process that may have ended before the use that it replaced in shm_lpid
-  int32_t told_ = 0;     // the last that was cautioned about it
-  int64_t second_ = 0;
-  uint32_t questions_ = 0;  // spent in it
 };
 
 }  // namespace keyspan::sysv

@@ -91,7 +91,8 @@ bool SemaphoreSet::needs_several_groups(const Call& call) const {
       ops, [&](const SemOp& op) { return groups_.of(op.number) != groups_.of(ops.front().number); });
 }
 
-bool SemaphoreSet::holds_up(const Call& call, const StepContext& context) {
+bool SemaphoreSet::holds_up(const Call& call, const StepContext& context) const {
+  if (awaits_suspect(call, context)) return true;
   const auto* control = std::get_if<Control>(&call.request);
   if (control == nullptr || zero_offers_.empty()) return false;
   if (control->command == GETPID) return semaphores_.awaits_signature(static_cast<uint16_t>(control->number));
@@ -111,7 +112,7 @@ void SemaphoreSet::record(const Call& call, const StepContext& context) {
   for (const SemOp& op : ops_of(call)) {
     const auto log = logs_.find(groups_.of(op.number));
     if (log == logs_.end()) {
-      semaphores_.sign(op.number, call.from, call.subject.pid);
+      semaphores_.sign(op.number, call.subject.pid);
       continue;
     }
     KS_PROBE("sysv: a semop passes an open offer");
@@ -161,7 +162,7 @@ void SemaphoreSet::close_zero_offer(Ticket ticket, const StepContext& context) {
   const Call& call = offered.call;
   if (offered.stage == Stage::Claimed) {
     for (const SemOp& op : ops_of(call))
-      semaphores_.sign_reserved(op.number, offered.offer.id.number, call.from, call.subject.pid);
+      semaphores_.sign_reserved(op.number, offered.offer.id.number, call.subject.pid);
     otime_ = context.now();
     return finish(ticket, 0, {}, context);
   }

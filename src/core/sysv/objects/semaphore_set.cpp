@@ -15,7 +15,6 @@ namespace keyspan::sysv {
 // ---- Calls ----
 
 void SemaphoreSet::run(Call call, const StepContext& context) {
-  if (std::exchange(ends_in_doubt_, false)) caution(call, Caution::Cause::TwoEnds, context);
   const auto* control = std::get_if<Control>(&call.request);
   if (control == nullptr) return operate(std::move(call), context);
   switch (control->command) {
@@ -50,19 +49,12 @@ void SemaphoreSet::answer(const Call& call, int64_t value, Bytes, const StepCont
   woke ? reply_as_waker(call, value, context) : context.reply(call, value);
 }
 
-void SemaphoreSet::caution(const Call& call, Caution::Cause cause, const StepContext& context) const {
-  context.tell(call.from, 0, Caution{cause, call.subject.pid, kKind, header.id});
-}
-
 void SemaphoreSet::apply_one(const Undo& undo, const StepContext& context) {
   KS_CHECK(commutes(undo));
   if (!has_list(undo)) return;
-  check_order(undo);
-  semaphores_.note_arrival(undo.arrived);
   if (auto changed = semaphores_.apply_one(undo)) {
     otime_ = context.now();
     wake_after(*changed, context);
-    last_offer_of_end_ = last_ticket();
   }
 }
 
@@ -140,7 +132,6 @@ void SemaphoreSet::operate(Call call, const StepContext& context) {
     return end_if_interrupted(ticket, context);
   }
 
-  semaphores_.note_arrival(call.arrived);
   record(call, context);
   wake_after(call, context);
   reply_as_waker(call, 0, context);
@@ -154,12 +145,8 @@ void SemaphoreSet::read(const Call& call, const Control& control, const StepCont
   if (control.number < 0 || std::cmp_greater_equal(control.number, size()))
     return context.reply(call, -EINVAL);
   if (control.command == GETVAL) return context.reply(call, semaphores_.value(control.number));
-  if (control.command == GETPID) {
-    spare_questions_ = kSpareQuestionsAfterGetpid;
-    if (semaphores_.last_pid_in_doubt(control.number)) caution(call, Caution::Cause::LastPid, context);
-    return context.reply(call, semaphores_.last_pid(control.number));
-  }
-  context.reply(call, count_sleepers(control.number, control.command == GETZCNT, call.arrived, context));
+  if (control.command == GETPID) return context.reply(call, semaphores_.last_pid(control.number));
+  context.reply(call, count_sleepers(control.number, control.command == GETZCNT, context));
 }
 
 int64_t SemaphoreSet::set_value(const Call& call, const Control& control, const StepContext& context) {
@@ -186,12 +173,10 @@ int64_t SemaphoreSet::set_all(const Call& call, const Control& control, const St
   return 0;
 }
 
-int64_t SemaphoreSet::count_sleepers(uint16_t number, bool for_zero, Ticket arrived,
-                                     const StepContext& context) {
+int64_t SemaphoreSet::count_sleepers(uint16_t number, bool for_zero, const StepContext& context) {
   int64_t count = 0;
   for (const auto& [ticket, blocked] : sleepers()) {
     if (blocked.has_offer()) continue;
-    if (!blocked.counted && blocked.call.arrived > arrived) continue;  // its node has not been asked
     uint32_t blocked_at = waits_.at(ticket).blocked_at;
     // Linux tries every altering sleeper at every change. Here that work is put off until someone asks.
     const bool passed_over = !available(blocked, context);

@@ -4,7 +4,6 @@
 
 #include <deque>
 
-#include "sysv/home/inquiry.h"
 #include "sysv/objects/convoys.h"
 #include "sysv/objects/semaphore_groups.h"
 #include "sysv/objects/semaphores.h"
@@ -59,23 +58,14 @@ class SemaphoreSet final : public WaitingRoom {
 
   bool needs_several_groups(const Call& call) const;
 
-  // Whether the call must wait for some node's word, apart from the offers in the logs.
-  bool holds_up(const Call& call, const StepContext& context);
+  // Whether it must wait for some node's word, apart from the offers in the logs.
+  bool holds_up(const Call& call, const StepContext& context) const;
+  bool holds_up(const Undo& undo, const StepContext& context) const;
 
   bool would_succeed(const Call& semop) const;
 
   // A semop, or a semctl that only sets have.
   void run(Call call, const StepContext& context);
-
-  // In semaphore_witnesses.cpp. `spend` counts the questions for demands that do not bind.
-  Demand demand(const Call& call, const StepContext& context) const;
-  Demand demand(const Origin& from, const Update& interrupt) const;
-  Demand demand(const Undo& undo) const;
-  Demand demand_after(const Undo& undo) const;
-  Demand note_withdrawal(const Origin& from, CallId call, Ticket arrived);
-  void spend(uint32_t questions, const StepContext&) {
-    spare_questions_ -= std::min(spare_questions_, questions);
-  }
 
   bool awaits_counted_sleeper() const;
   void owe(const Owed& owed) { owed_.push_back(owed); }
@@ -94,8 +84,7 @@ class SemaphoreSet final : public WaitingRoom {
   Header header;
 
   KS_FIELDS(static_cast<WaitingRoom&>(*this), header, semaphores_, otime_, waits_, lines_, wants_, convoys_,
-            stakes_, groups_, logs_, zero_offers_, unwoken_, counted_, owed_, spare_questions_, fragile_end_,
-            last_offer_of_end_, ends_in_doubt_)
+            stakes_, groups_, logs_, zero_offers_, unwoken_, counted_, owed_)
 
  private:
   // Sleepers stand in lines by what could let them finish, so that a change looks only at those it may help.
@@ -144,18 +133,6 @@ class SemaphoreSet final : public WaitingRoom {
     KS_FIELDS(reach, takes, zeros, others, most_posted)
   };
 
-  // What the end of some process could change about a semop.
-  enum class Reliance : uint8_t {
-    None,
-    Order,  // only the last pid, or the turn of a sleeper that no call has counted
-    Outcome,
-  };
-
-  // Questions for Reliance::Order. A busy set runs out of them, and a GETPID that could then be wrong says
-  // so.
-  static constexpr uint32_t kFirstSpareQuestions = 16;
-  static constexpr uint32_t kSpareQuestionsAfterGetpid = 256;
-
   // How many ops one waking may offer. Lapses come in crowds, and each takes back what the last one offered.
   static constexpr size_t kWindow = 4096;
   static constexpr size_t kWindowAfterLapse = 32;
@@ -172,9 +149,8 @@ class SemaphoreSet final : public WaitingRoom {
   void read(const Call& call, const Control& control, const StepContext& context);
   int64_t set_value(const Call& call, const Control& control, const StepContext& context);
   int64_t set_all(const Call& call, const Control& control, const StepContext& context);
-  int64_t count_sleepers(uint16_t number, bool for_zero, Ticket arrived, const StepContext& context);
+  int64_t count_sleepers(uint16_t number, bool for_zero, const StepContext& context);
   void reply_as_waker(const Call& call, int64_t value, const StepContext& context);
-  void caution(const Call& call, Caution::Cause cause, const StepContext& context) const;
 
   void line_up(Ticket ticket, uint32_t blocked_at);
   void join_convoy(Ticket ticket);
@@ -208,21 +184,21 @@ class SemaphoreSet final : public WaitingRoom {
   void close_if_settled(SemaphoreGroups::Id group, const StepContext& context);
   void decide_again(SemaphoreGroups::Id group, size_t kept, const StepContext& context);
 
-  // In semaphore_witnesses.cpp.
-  static std::vector<Witness> others(const Origin& origin, std::vector<Witness> witnesses);
-  std::vector<Witness> holders(Semaphores::Selection numbers, const ListName& except) const;
-  std::vector<Witness> holders_around(std::span<const SemOp> ops, const ListName& except) const;
-  std::vector<Witness> witnesses_of(const Call& call, const Control& control,
-                                    const StepContext& context) const;
+  // In semaphore_suspects.cpp.
+  bool awaits_suspect(const Call& call, const StepContext& context) const;
+  bool awaits_suspect(const Call& call, const Control& control, const StepContext& context) const;
+  bool suspect_could_serve(const Call& blocked, const StepContext& context) const override;
+  bool suspect_holds(Semaphores::Selection numbers, const Origin& asker, const StepContext& context) const;
+  bool suspect_holds_around(std::span<const SemOp> ops, const Origin& asker,
+                            const StepContext& context) const;
   int64_t value_before(std::span<const SemOp> ops, size_t index) const;
-  Reliance reliance_of(const Call& call) const;
-  Reliance reliance_of_sleep(std::span<const SemOp> ops, const ListName& own) const;
+  bool depends_on_ends(const Call& call) const;
+  bool sleep_depends_on_ends(std::span<const SemOp> ops, const ListName& own) const;
   void visit_groups(std::span<const SemOp> ops, absl::FunctionRef<void(uint16_t number)> visit) const;
-  Reliance reliance_on_sleepers(std::span<const SemOp> ops, const ListName& own) const;
+  bool waking_depends_on_ends(std::span<const SemOp> ops, const ListName& own) const;
   bool is_fragile(uint16_t number, int64_t before, int64_t change, Exposure exposure) const;
   std::vector<SemOp> ops_to_undo(const Undo& undo) const;
   bool depends_on_order(const Undo& undo) const;
-  void check_order(const Undo& undo);
 
   Semaphores semaphores_;
   int64_t otime_ = 0;
@@ -239,10 +215,6 @@ class SemaphoreSet final : public WaitingRoom {
   size_t window_ = kWindow;              // another only within a step
   uint32_t counted_ = 0;                 // sleepers
   std::vector<Owed> owed_;
-  uint32_t spare_questions_ = kFirstSpareQuestions;
-  Ticket fragile_end_ = 0;        // the last whose effect another end could have changed
-  Ticket last_offer_of_end_ = 0;  // no later offer was made by an undo
-  bool ends_in_doubt_ = false;    // the next caller is told
 };
 
 }  // namespace keyspan::sysv

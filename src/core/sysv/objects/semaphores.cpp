@@ -44,27 +44,18 @@ void Semaphores::visit_holders(absl::FunctionRef<void(const Holder&)> visit) con
 }
 
 Exposure Semaphores::exposure(uint16_t number, const ListName& except) const {
-  if (number >= watches_.size()) return {};
-  Exposure exposure = watches_[number].exposure;
+  if (number >= exposures_.size()) return {};
+  Exposure exposure = exposures_[number];
   if (exposure.any()) exposure.add(adjustment(except, number), -1);
   return exposure;
 }
 
-std::vector<Origin> Semaphores::origins(Selection numbers, const ListName& except) const {
-  std::vector<Origin> found;
-  for (const ListName& name : holding_) {
-    if (name == except || (!found.empty() && found.back() == name.first)) continue;
-    if (!numbers || adjusts_any(lists_.at(name).by_number, *numbers)) found.push_back(name.first);
+bool Semaphores::holds(const Origin& origin, Selection numbers) const {
+  for (auto name = holding_.lower_bound({origin, 0}); name != holding_.end() && name->first == origin;
+       ++name) {
+    if (!numbers || adjusts_any(lists_.at(*name).by_number, *numbers)) return true;
   }
-  return found;
-}
-
-std::vector<Origin> Semaphores::all_origins() const {
-  std::vector<Origin> found;
-  for (const auto& [name, list] : lists_) {
-    if (found.empty() || found.back() != name.first) found.push_back(name.first);
-  }
-  return found;
+  return false;
 }
 
 bool Semaphores::adjust(const ListName& name, uint16_t number, int32_t change) {
@@ -73,9 +64,9 @@ bool Semaphores::adjust(const ListName& name, uint16_t number, int32_t change) {
   const int32_t before = entry->second;
   const bool fits = std::in_range<int16_t>(before + change);
   const int32_t after = fits ? before + change : before;
-  if (number >= watches_.size()) watches_.resize(number + 1);
-  watches_[number].exposure.add(before, -1);
-  watches_[number].exposure.add(after, +1);
+  if (number >= exposures_.size()) exposures_.resize(number + 1);
+  exposures_[number].add(before, -1);
+  exposures_[number].add(after, +1);
   if (after != 0) {
     entry->second = static_cast<int16_t>(after);
     holding_.insert(name);
@@ -87,9 +78,9 @@ bool Semaphores::adjust(const ListName& name, uint16_t number, int32_t change) {
 }
 
 int64_t Semaphores::footprint() const {
-  constexpr size_t kBytesPerWatch = 48;
+  constexpr size_t kBytesPerExposure = 16;
   return static_cast<int64_t>(size() * (sizeof(uint16_t) + sizeof(int32_t)) +
-                              watches_.size() * kBytesPerWatch);
+                              exposures_.size() * kBytesPerExposure);
 }
 
 // As on Linux, a list is paid for in full when it is opened, so giving back a lock never needs memory.
@@ -101,9 +92,9 @@ int64_t Semaphores::list_bytes(Uid opener) const {
 }
 
 bool Semaphores::reaches_far(const Call& call) const {
-  constexpr size_t kFewWatches = 256;
+  constexpr size_t kFewExposures = 256;
   return std::ranges::any_of(ops_of(call), [&](const SemOp& op) {
-    return (op.flags & SEM_UNDO) != 0 && op.number < size() && op.number >= watches_.size() + kFewWatches;
+    return (op.flags & SEM_UNDO) != 0 && op.number < size() && op.number >= exposures_.size() + kFewExposures;
   });
 }
 
@@ -135,18 +126,18 @@ Semaphores::Attempt Semaphores::attempt(const Call& call) {
 }
 
 void Semaphores::sign(const Call& call) {
-  for (const SemOp& op : ops_of(call)) sign(op.number, call.from, call.subject.pid);
+  for (const SemOp& op : ops_of(call)) sign(op.number, call.subject.pid);
 }
 
-void Semaphores::sign(uint16_t number, const Origin& origin, int32_t pid) {
+void Semaphores::sign(uint16_t number, int32_t pid) {
   void_signatures(number);
-  write_signature(number, origin, pid);
+  pids_[number] = pid;
 }
 
-void Semaphores::sign_reserved(uint16_t number, Ticket place, const Origin& origin, int32_t pid) {
+void Semaphores::sign_reserved(uint16_t number, Ticket place, int32_t pid) {
   if (!reserved_.contains({number, place})) return;
   void_signatures(number, place);
-  write_signature(number, origin, pid);
+  pids_[number] = pid;
 }
 
 bool Semaphores::awaits_signature(uint16_t number) const {
@@ -159,13 +150,6 @@ void Semaphores::void_signatures(uint16_t number, Ticket up_to) {
     reserved_.erase(reserved_.lower_bound({number, 0}), reserved_.upper_bound({number, up_to}));
 }
 
-void Semaphores::write_signature(uint16_t number, const Origin& origin, int32_t pid) {
-  pids_[number] = pid;
-  if (number >= watches_.size()) return;
-  Watch& watch = watches_[number];
-  watch = {watch.exposure, origin, latest_arrival_, false};
-}
-
 void Semaphores::set(uint16_t number, uint16_t value, int32_t pid) {
   values_[number] = value;
   pids_[number] = pid;
@@ -175,7 +159,7 @@ void Semaphores::set(uint16_t number, uint16_t value, int32_t pid) {
     by_number.erase(number);
     return by_number.empty();
   });
-  if (number < watches_.size()) watches_[number] = {};
+  if (number < exposures_.size()) exposures_[number] = {};
 }
 
 void Semaphores::set_all(std::vector<uint16_t> values, int32_t pid) {
@@ -183,7 +167,7 @@ void Semaphores::set_all(std::vector<uint16_t> values, int32_t pid) {
   std::ranges::fill(pids_, pid);
   reserved_.clear();
   for (const ListName& name : std::exchange(holding_, {})) lists_.at(name).by_number.clear();
-  watches_.clear();
+  exposures_.clear();
 }
 
 std::optional<std::vector<uint16_t>> Semaphores::apply_one(const Undo& undo) {
@@ -193,12 +177,8 @@ std::optional<std::vector<uint16_t>> Semaphores::apply_one(const Undo& undo) {
   for (const uint16_t number : changed) {
     const int16_t adjustment = list->second.by_number.at(number);
     values_[number] = std::clamp(values_[number] + adjustment, 0, kMaxSemaphoreValue);
-    Watch& watch = watches_[number];
-    watch.exposure.add(adjustment, -1);
-    // A node orders its own calls and ends.
-    const bool in_doubt = watch.signer == undo.origin ? watch.in_doubt : watch.signed_at > undo.vouched;
-    sign(number, undo.origin, undo.list ? undo.pid : list->second.pid);
-    watch.in_doubt = in_doubt;
+    exposures_[number].add(adjustment, -1);
+    sign(number, undo.list ? undo.pid : list->second.pid);
   }
   holding_.erase(list->first);
   auto end = list;

@@ -23,11 +23,10 @@ bool is_lone_take(std::span<const SemOp> ops);  // that would wait
 struct Undo {
   Origin origin;
   std::optional<UndoList> list;
-  int32_t pid = 0;  // with a list
-  Ticket arrived = 0;
-  Ticket vouched = 0;  // the end came after this arrival
+  int32_t pid = 0;        // with a list
+  bool deferred = false;  // as in EndUndo
 
-  KS_FIELDS(origin, list, pid, arrived, vouched)
+  KS_FIELDS(origin, list, pid, deferred)
 };
 
 using ListName = std::pair<Origin, UndoList>;
@@ -64,23 +63,13 @@ class Semaphores {
   int32_t last_pid(uint16_t number) const { return pids_[number]; }
   int32_t adjustment(const ListName& name, uint16_t number) const;
 
-  bool ever_adjusted() const { return !watches_.empty(); }
   Exposure exposure(uint16_t number, const ListName& except) const;
 
   void visit_holders(absl::FunctionRef<void(const Holder&)> visit) const;
 
-  // Those with an adjustment to one of these semaphores, which must be ascending, or else to any.
+  // Whether it has an adjustment to one of these semaphores, which must be ascending, or else to any.
   using Selection = std::optional<std::span<const uint16_t>>;
-  std::vector<Origin> origins(Selection numbers, const ListName& except) const;
-  std::vector<Origin> all_origins() const;  // that have a list
-
-  // Whether the last pid is that of an ended process, which may have ended before the call ahead of it.
-  bool last_pid_in_doubt(uint16_t number) const {
-    return number < watches_.size() && watches_[number].in_doubt;
-  }
-
-  // Whatever is signed from now on may follow from a command that arrived then.
-  void note_arrival(Ticket arrived) { latest_arrival_ = std::max(latest_arrival_, arrived); }
+  bool holds(const Origin& origin, Selection numbers) const;
 
   // The undo lists are apart from the rest, since each is charged to the user who opened it.
   int64_t footprint() const;
@@ -98,11 +87,11 @@ class Semaphores {
   Attempt attempt(const Call& call);
   void revert(const Call& call) { revert(call, ops_of(call)); }
   void sign(const Call& call);
-  void sign(uint16_t number, const Origin& origin, int32_t pid);
+  void sign(uint16_t number, int32_t pid);
 
   // A signature that takes its place in the order now, though it may never be made. Any later one voids it.
   void reserve_signature(uint16_t number, Ticket place) { reserved_.emplace(number, place); }
-  void sign_reserved(uint16_t number, Ticket place, const Origin& origin, int32_t pid);
+  void sign_reserved(uint16_t number, Ticket place, int32_t pid);
   void cancel_signature(uint16_t number, Ticket place) { reserved_.erase({number, place}); }
   bool awaits_signature(uint16_t number) const;
 
@@ -118,7 +107,7 @@ class Semaphores {
 
   void check_invariants() const;
 
-  KS_FIELDS(values_, pids_, reserved_, lists_, openers_, holding_, watches_, latest_arrival_)
+  KS_FIELDS(values_, pids_, reserved_, lists_, openers_, holding_, exposures_)
 
  private:
   struct Adjustments {
@@ -130,16 +119,6 @@ class Semaphores {
   };
   using Lists = absl::btree_map<ListName, Adjustments>;
 
-  struct Watch {
-    Exposure exposure;  // of all lists
-    Origin signer;
-    Ticket signed_at = 0;
-    bool in_doubt = false;
-
-    KS_FIELDS(exposure, signer, signed_at, in_doubt)
-  };
-
-  void write_signature(uint16_t number, const Origin& origin, int32_t pid);
   void void_signatures(uint16_t number, Ticket up_to = UINT64_MAX);
   bool adjust(const ListName& name, uint16_t number, int32_t change);  // false if out of range
 
@@ -153,8 +132,7 @@ class Semaphores {
   Lists lists_;
   absl::btree_map<Uid, uint32_t> openers_;  // how many of them each user has opened
   absl::btree_set<ListName> holding_;       // the lists that have adjustments
-  std::vector<Watch> watches_;              // up to the highest semaphore that has had an adjustment
-  Ticket latest_arrival_ = 0;
+  std::vector<Exposure> exposures_;         // up to the highest semaphore that has had an adjustment
 };
 
 }  // namespace keyspan::sysv

@@ -14,14 +14,11 @@ namespace keyspan::sysv {
 // A call at its home.
 struct Call : Invoke {
   Origin from;
-  Ticket arrived = 0;  // see Inquiry
-  uint8_t hearings = 0;
+  Ticket arrived = 0;  // these three only on a segment; see Recount
   Ticket entered = 0;  // its first `arrived`
+  uint8_t recounts = 0;
 
-  // Others have spoilt a hearing of it, so later calls must wait.
-  bool has_priority() const { return hearings > 1; }
-
-  KS_FIELDS(static_cast<Invoke&>(*this), from, arrived, hearings, entered)
+  KS_FIELDS(static_cast<Invoke&>(*this), from, arrived, entered, recounts)
 };
 
 using CallVisitor = absl::FunctionRef<void(const Call&)>;

@@ -105,7 +105,7 @@ void WaitingRoom::release_interrupted(const StepContext& context) {
     if (found == sleepers_.end()) continue;
     const Sleeper& interrupted = found->second;
     if (!available(interrupted, context)) continue;  // it is looked at again when that changes
-    if (in_doubt(interrupted.call)) {
+    if (in_doubt(interrupted.call) || suspect_could_serve(interrupted.call, context)) {
       leaving_.insert(ticket);
       continue;
     }

@@ -54,6 +54,11 @@ class WaitingRoom {
   // Whether the open offers bear on a sleeper's call.
   virtual bool in_doubt(const Call& call) const = 0;
 
+  // Whether the end of a suspected node's processes does.
+  virtual bool suspect_could_serve(const Call& /*blocked*/, const StepContext& /*context*/) const {
+    return false;
+  }
+
   // Some sleeper's offer has been claimed.
   virtual void on_claim(Ticket ticket, const StepContext& context) = 0;
 
@@ -74,7 +79,6 @@ class WaitingRoom {
   void check_sleepers(const StepContext& context) const;
 
   Ticket next_ticket() { return ++last_ticket_; }
-  Ticket last_ticket() const { return last_ticket_; }
   Sleeper& sleeper(Ticket ticket) { return sleepers_.at(ticket); }
   const std::map<Ticket, Sleeper>& sleepers() const { return sleepers_; }
   const Sleeper* find_sleeper(const Origin& from, CallId call) const;

@@ -77,9 +77,11 @@ TEST_P(PassedOver, OneThatCouldHaveEndedIsNotCountedUntilItMustSleepAgain) {
   Thread& sleeper = c.call(1, Operate{set, {{0, -1, 0}}});
   set_away(true);
   c.call(0, Operate{set, {{0, 1, 0}}});
-  EXPECT_EQ(c.call(0, control(Kind::Set, set, GETNCNT)).value(), 0);
+  const int counter =
+      GetParam() == Cause::Suspected ? 1 : 0;  // another node's count would wait for a suspect
+  EXPECT_EQ(c.call(counter, control(Kind::Set, set, GETNCNT)).value(), 0);
   EXPECT_EQ(c.call(0, Operate{set, {{0, -1, 0}}}).value(), 0);
-  EXPECT_EQ(c.call(0, control(Kind::Set, set, GETNCNT)).value(), 1);
+  EXPECT_EQ(c.call(counter, control(Kind::Set, set, GETNCNT)).value(), 1);
   c.call(0, Operate{set, {{0, 1, 0}}});
   Thread& thief = c.call(0, Operate{set, {{0, -1, IPC_NOWAIT}}});
   set_away(false);

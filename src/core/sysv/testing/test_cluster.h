@@ -45,27 +45,8 @@ struct Thread final : Waiter {
 
 class TestCluster {
  public:
-  struct Node final : ShardPort, PageHooks, Lookout {
-    Node(const Settings& settings, Origin self) : origin(self), caller(settings, self, clock, *this, *this) {
-      caller.set_lookout(this);
-    }
-
-    void look(Matter, std::vector<CallId> sleepers, std::function<void()> done) override {
-      notice_deaths();
-      for (const Thread* thread : threads) {
-        if (!thread->running && std::ranges::count(sleepers, thread->call) > 0) caller.withdraw(thread->call);
-      }
-      done();
-    }
-
-    void notice_deaths() {
-      for (const Thread* dead : std::exchange(unnoticed, {})) {
-        caller.withdraw(dead->call);
-        caller.end_undo_list(dead->subject.undo, dead->subject.pid);
-      }
-    }
-
-    void on_caution(const Caution& caution) override { cautions.push_back(caution); }
+  struct Node final : ShardPort, PageHooks {
+    Node(const Settings& settings, Origin self) : origin(self), caller(settings, self, clock, *this, *this) {}
 
     void submit(ShardId shard, Bytes command) override { commands[shard].push_back(std::move(command)); }
     Saving begin_call(const SyncCall& call, std::function<void()> saved) override {
@@ -80,9 +61,6 @@ class TestCluster {
     Origin origin;
     StoppedClock clock;
     Caller caller;
-    std::vector<const Thread*> threads;
-    std::vector<const Thread*> unnoticed;  // dead
-    std::vector<Caution> cautions;
     bool silent = false;  // nothing reaches it or leaves it
     bool expelled = false;
     Saving saving = Saving::None;
@@ -118,7 +96,6 @@ class TestCluster {
   Thread& spawn(int node) {
     Thread& thread = threads_.emplace_back();
     thread.node = node;
-    nodes_.at(node).threads.push_back(&thread);
     thread.subject.pid = static_cast<int32_t>(1000 + threads_.size());
     thread.subject.tid = thread.subject.pid + 100000;
     thread.subject.undo = threads_.size();
@@ -127,7 +104,6 @@ class TestCluster {
 
   void begin(Thread& thread, Request request) {
     thread.result.reset();
-    node(thread.node).notice_deaths();
     thread.call = node(thread.node).caller.call(thread.subject, std::move(request), thread);
   }
 
@@ -141,16 +117,8 @@ class TestCluster {
 
   void interrupt(Thread& thread, int error) { node(thread.node).caller.interrupt(thread.call, error); }
 
-  // Its node finds out when it next calls or is asked.
-  void vanish(Thread& thread) {
-    thread.running = false;
-    node(thread.node).unnoticed.push_back(&thread);
-  }
-
-  void exit(Thread& thread) {
-    vanish(thread);
-    node(thread.node).notice_deaths();
-  }
+  // One that the kernel does not hold.
+  void exit(Thread& thread) { kill(thread, nullptr); }
 
   // The kernel holds the process until `on_seen`.
   void kill(Thread& thread, std::function<void()> on_seen) {

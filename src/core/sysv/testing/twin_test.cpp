@@ -186,8 +186,7 @@ std::string to_string(const Intent& intent) {
 class Judge {
  public:
   Intents intents;
-  bool slow_callers = false;  // a thread that would sleep may be yet to enter its call, until it is counted
-  std::string history;        // up to the first event that one machine cannot explain
+  std::string history;  // up to the first event that one machine cannot explain
 
   bool consistent() const { return !states_.empty(); }
 
@@ -220,27 +219,23 @@ class Judge {
           return false;
         if (phase != Model::Phase::Called) continue;
         Model next = model;
-        if (next.run(thread, intents) &&
-            !(slow_callers && next.threads[thread].phase == Model::Phase::Asleep))
-          return false;
+        if (next.run(thread, intents)) return false;
       }
       return true;
     });
   }
 
-  // A blocked thread is stopped: from now on it is no waiter.
-  void stopped(int thread) {
-    note(thread, "stopped");
+  // A call has ended without effect, and is to be made again.
+  void restarted(int thread) {
+    note(thread, "restarted");
     explore();
     transform([&](Model& model) {
+      const Model::Progress seen = model.threads[thread];
       model.end(thread, 0);
       model.threads[thread].phase = Model::Phase::Idle;
-      return true;
+      return seen.phase != Model::Phase::Ended || seen.value == -EINTR;
     });
   }
-
-  // A GETPID came with a caution.
-  void excused(int thread) { stopped(thread); }
 
   void signalled(int thread) {
     note(thread, "signalled");
@@ -287,10 +282,9 @@ enum class Style : uint8_t { Mixed, Locks, Barriers, Pairs };
 
 class RandomRun {
  public:
-  // With `outside`, everyone knows at once of each exit and stop, except the node on which it happens.
+  // With `outside`, exits and stops come often, and everyone knows of each as soon as the kernel lets it go.
   RandomRun(Kind kind, uint64_t seed, bool outside, Style style)
       : kind_(kind), style_(style), outside_(outside), cluster_(TestCluster::few_shards(1), seed) {
-    judge_.slow_callers = outside;
     cluster_.check_snapshots = seed % 8 == 0;
     one_in_ = seed % 3 == 0 ? 6 : 2;  // with fewer long calls, semaphores more often stand apart
     id_ = make(cluster_, kind, kSemaphores);
@@ -305,53 +299,25 @@ class RandomRun {
   testing::AssertionResult run() {
     for (int round = 0; round < 12 && judge_.consistent(); ++round) {
       for (int action = 0; action < 25; ++action) act();
-      for (int node = 0; node < 4; ++node) cluster_.node(node).notice_deaths();
       cluster_.settle();
       judge_.quiet();
-      asleep_ = busy_;
       if (const int index = pick(kThreads); busy_[index]) stop(index);
     }
-    if (judge_.consistent()) return testing::AssertionSuccess();
-    // The doubt about two ends goes to the next caller.
-    for (int node = 0; node < 4; ++node) cluster_.node(node).notice_deaths();
-    cluster_.settle();
-    cluster_.call(0, control(kind_, id_, GETVAL));
-    return testing::AssertionResult(outside_ && cautioned()) << judge_.history;
+    return testing::AssertionResult(judge_.consistent()) << judge_.history;
   }
-
-  bool exact() const { return judge_.consistent(); }
 
  private:
-  bool cautioned() {
-    return std::ranges::any_of(std::array{0, 1, 2, 3}, [&](int node) {
-      return std::ranges::any_of(cluster_.node(node).cautions, [](const Caution& caution) {
-        return caution.cause == Caution::Cause::TwoEnds;
-      });
-    });
-  }
-
   void stop(int index) {
+    judge_.signalled(index);
     threads_[index]->running = false;
-    threads_[index]->observer = [this, thread = threads_[index]] {
-      EXPECT_TRUE(outside_ || thread->value() == -EINTR);
-    };
-    judge_.stopped(index);
-    replace_thread(index);
+    cluster_.node(threads_[index]->node).caller.withdraw(threads_[index]->call);
   }
 
   int pick(int count) { return static_cast<int>(cluster_.random() % count); }
 
   void spawn(int index) {
     threads_[index] = &cluster_.spawn(index % 4);
-    busy_[index] = asleep_[index] = false;
-  }
-
-  // Another thread of the same process.
-  void replace_thread(int index) {
-    const Subject subject = threads_[index]->subject;
-    spawn(index);
-    threads_[index]->subject = subject;
-    has_stopped_[index] = true;
+    busy_[index] = false;
   }
 
   void act() {
@@ -359,12 +325,10 @@ class RandomRun {
     if (pick(2) == 0) {
       cluster_.deliver();
     } else if (!busy_[index]) {
-      kind_ == Kind::Set&& pick(outside_ ? 5 : 12) == 0 && !has_stopped_[index] ? exit(index) : call(index);
-    } else if (pick(10) == 0) {
+      kind_ == Kind::Set&& pick(outside_ ? 5 : 12) == 0 ? exit(index) : call(index);
+    } else if (pick(outside_ ? 5 : 10) == 0) {
       judge_.signalled(index);
       cluster_.interrupt(*threads_[index], EINTR);
-    } else if (outside_ && asleep_[index] && pick(10) == 0) {
-      stop(index);
     }
   }
 
@@ -378,18 +342,16 @@ class RandomRun {
     thread.observer = [this, index, &thread] {
       const Intent& intent = judge_.intents[index];
       int64_t value = thread.result->value;
-      if (kind_ == Kind::Queue && intent.as<Control>() != nullptr) {
+      if (kind_ == Kind::Queue && intent.as<Control>() != nullptr && value == 0) {
         value = static_cast<int64_t>(read_as<msqid_ds>(thread.result->data).msg_qnum);
       }
-      const auto in_doubt = [&](const Caution& caution) {
-        return caution.cause == Caution::Cause::LastPid && caution.pid == thread.subject.pid;
-      };
-      if (std::erase_if(cluster_.node(thread.node).cautions, in_doubt) > 0 && outside_) {
-        judge_.excused(index);
+      thread.running = true;
+      if (thread.result->restarts) {
+        judge_.restarted(index);
       } else {
         judge_.returned(index, value, intent.as<Receive>() != nullptr && value >= 0 ? thread.text() : "");
       }
-      busy_[index] = asleep_[index] = false;
+      busy_[index] = false;
     };
     cluster_.begin(thread, request);
   }
@@ -397,17 +359,14 @@ class RandomRun {
   void exit(int index) {
     judge_.intents[index] = {Exit{}, threads_[index]->subject.pid, false};
     judge_.called(index);
-    if (outside_) {
-      cluster_.vanish(*threads_[index]);
-      judge_.returned(index, 0, "");
-      return spawn(index);
-    }
     busy_[index] = true;
-    cluster_.exit(*threads_[index]);
-    cluster_.node(threads_[index]->node).caller.when_settled([this, index] {
+    const auto on_seen = [this, index] {
       judge_.returned(index, 0, "");
       spawn(index);
-    });
+    };
+    if (outside_) return cluster_.kill(*threads_[index], on_seen);
+    cluster_.exit(*threads_[index]);
+    cluster_.node(threads_[index]->node).caller.when_settled(on_seen);
   }
 
   Request styled_request(int index) {
@@ -471,8 +430,6 @@ class RandomRun {
   Judge judge_;
   std::array<Thread*, kThreads> threads_{};
   std::array<bool, kThreads> busy_{};
-  std::array<bool, kThreads> has_stopped_{};
-  std::array<bool, kThreads> asleep_{};  // at the home
   int sent_ = 0;
   int one_in_ = 0;
 };
@@ -484,18 +441,14 @@ void compare_with_model(Kind kind, bool outside = false, Style style = Style::Mi
   const uint64_t first =
       GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() * 1000ULL : 0;
   const int runs = style == Style::Mixed ? 1000 : 200;
-  int exact = 0;
   for (uint64_t seed = first; seed < first + runs; ++seed) {
     RandomRun run(kind, seed, outside, style);
     EXPECT_TRUE(run.run()) << "seed " << seed;
-    exact += static_cast<int>(run.exact());
   }
-  testing::Test::RecordProperty("exact", exact);
-  EXPECT_GT(exact, runs * 9 / 10);
 }
 
 TEST(Twin, SetsActLikeOneMachine) { compare_with_model(Kind::Set); }
-TEST(Twin, SetsActLikeOneMachineOrSaySoWhenNewsTakesOtherRoutes) { compare_with_model(Kind::Set, true); }
+TEST(Twin, SetsActLikeOneMachineWhenNewsTakesOtherRoutes) { compare_with_model(Kind::Set, true); }
 TEST(Twin, LocksActLikeOneMachine) { compare_with_model(Kind::Set, false, Style::Locks); }
 TEST(Twin, LocksDoWhenNewsTakesOtherRoutes) { compare_with_model(Kind::Set, true, Style::Locks); }
 TEST(Twin, BarriersActLikeOneMachine) { compare_with_model(Kind::Set, false, Style::Barriers); }

@@ -44,10 +44,10 @@ TEST_F(Withdrawal, ASendThatWaitsForItsSaveRestarts) {
   EXPECT_TRUE(restarts_after_stop(c.call(2, Send{queue, 1, Bytes("a"), 0})));
 }
 
-TEST_F(Withdrawal, ATryLockThatWaitsForAWitnessRestarts) {
+TEST_F(Withdrawal, ATryLockThatWaitsForASuspectRestarts) {
   semop(0, +1);
   semop(1, -1, SEM_UNDO);
-  c.node(1).silent = true;
+  c.set_standing(1, Standing::Suspected);
   EXPECT_TRUE(restarts_after_stop(semop(2, -1, IPC_NOWAIT)));
 }
 

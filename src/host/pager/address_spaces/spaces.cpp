@@ -214,6 +214,7 @@ void Spaces::apply(Entry& entry, const uffd_msg& event) {
       publish(insert(space.fork(entry.children.back(), Userfault(os::Fd(event.arg.fork.ufd))),
                      {.pid = entry.owner.pid}, {entry.maker.uid}));
       entries_.at(entry.children.back()).key_space = entry.key_space;
+      entries_.at(entry.children.back()).forker = entry.owner.pid;
       break;
     case UFFD_EVENT_UNMAP:
       space.on_event({event.arg.remove.start, event.arg.remove.end});
@@ -338,8 +339,10 @@ void Spaces::answer_when_settled(AddressSpaceId id, Bell bell) {
     answer();
   };
   const auto settle = [this, save] { wiring_.server->when_settled(save); };
-  const bool may_have_detached = bell == Bell::Release || bell == Bell::Settle;
-  may_have_detached ? segments_.when_detached(entry->second.owner.pid, settle) : settle();
+  if (bell == Bell::Save) return settle();
+  const auto count = [this, settle, pid = entry->second.owner.pid] { segments_.when_counted(pid, settle); };
+  const std::optional<int32_t> forker = std::exchange(entry->second.forker, std::nullopt);
+  forker ? segments_.when_counted(*forker, count) : count();
 }
 
 void Spaces::publish(Entry& entry, Ending ended) {
@@ -414,16 +417,13 @@ void Spaces::on_leaving(programs::ProcessId process, sysv::KeySpaceId space, boo
 void Spaces::excuse_leavers(pages::SegmentId segment, bool by_driver) {
   if (wiring_.cache->has_unconfirmed_saves()) return;
   const Time now = wiring_.now();
-  // A home's question is about all key spaces, and a lasting pin must hold up only its own.
-  for (auto& [process, leaver] : early_leavers_) {
-    if (now - leaver.since >= kWaitForOwnPin) saved_.push_back(std::exchange(leaver.answers, {}));
-  }
   std::vector<programs::ProcessId> excused;
   for (auto& [process, leaver] : leavers_) {
     const auto bound = by_process_.find(process);
-    if (leaver.saving.expired() || bound == by_process_.end() || now - leaver.since < kWaitForOwnPin ||
-        !find(bound->second)->layout().maps(segment))
-      continue;
+    if (leaver.saving.expired() || now - leaver.since < kWaitForOwnPin) continue;
+    if (early_leavers_.contains(process))
+      excused.push_back(process);  // it may have kept its pin through exec
+    if (bound == by_process_.end() || !find(bound->second)->layout().maps(segment)) continue;
     leaver.since = now;
     Entry& entry = entries_.at(bound->second);
     if (by_driver && !programs::proc::has_device_open(entry.owner.host_pid)) continue;
@@ -489,7 +489,7 @@ void Spaces::save_for_exits() {
   }
   std::exchange(saved_, {}).clear();
   absl::erase_if(early_leavers_, [&](const auto& entry) {
-    if (entry.second.saving.expired()) saved_.push_back(entry.second.answers);
+    if (entry.second.saving.expired()) saved_.push_back(entry.second.recounts);
     return entry.second.saving.expired();
   });
 }

@@ -91,7 +91,8 @@ class Spaces final : public programs::ProcessObserver {
     std::unique_ptr<Space> space;
     std::optional<os::EventLoop::Watch> watch;
     Owner owner;
-    std::optional<int32_t> guest;  // another process that shares the memory, and is making a call
+    std::optional<int32_t> guest;   // another process that shares the memory, and is making a call
+    std::optional<int32_t> forker;  // until its fork is known to be counted
     Maker maker;
     sysv::KeySpaceId key_space = sysv::kDefaultSpace;  // the owner's
     std::array<uint64_t, kBells> rings{};              // since the wait for each bell began
@@ -112,7 +113,7 @@ class Spaces final : public programs::ProcessObserver {
   };
 
   struct EarlyLeaver : Leaver {
-    programs::ExitHold answers;  // until the pin has proved to be another's
+    programs::ExitHold recounts;
   };
 
   AddressSpaceId next_id();

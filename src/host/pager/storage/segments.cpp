@@ -66,10 +66,9 @@ const absl::flat_hash_set<Space*>& Segments::users(pages::SegmentId segment) con
 void Segments::count(int32_t shmid, int32_t change, int32_t pid, Ending ended,
                      const programs::ExitHold& hold) {
   send_sum(shmid);
-  const sysv::CallId call = wiring_.caller->call(
-      {.pid = pid}, sysv::CountMappings{shmid, change, 0, ended != Ending::None, ended != Ending::Seen},
-      *this);
-  counting_.emplace(call, Counting{change < 0 ? pid : 0, {hold}});
+  const sysv::CallId call =
+      wiring_.caller->call({.pid = pid}, sysv::CountMappings{shmid, change, 0, ended != Ending::Seen}, *this);
+  counting_.emplace(call, Counting{pid, {hold}});
 }
 
 // The sign says which of the segment's times is set.
@@ -96,13 +95,13 @@ void Segments::send(int32_t shmid, Sum sum) {
   count(shmid, sum.change, sum.pid, sum.ended, std::make_shared<decltype(sum.holds)>(std::move(sum.holds)));
 }
 
-void Segments::when_detached(int32_t pid, std::function<void()> done) {
+void Segments::when_counted(int32_t pid, std::function<void()> done) {
   send_sums();
   const std::shared_ptr<void> wait(nullptr, [this, done = std::move(done)](void*) {
     if (wiring_.server != nullptr) done();
   });
   for (auto& [call, counting] : counting_) {
-    if (counting.detacher == pid) counting.holds.push_back(wait);
+    if (counting.pid == pid) counting.holds.push_back(wait);
   }
 }
 

@@ -45,8 +45,8 @@ class Segments final : private sysv::Waiter {
   void add_to_sum(int32_t shmid, int32_t change, int32_t pid, Ending ended, const programs::ExitHold& hold);
   void send_sums();
 
-  // Calls `done` once the homes have answered for the process's detaches so far.
-  void when_detached(int32_t pid, std::function<void()> done);
+  // Calls `done` once the homes have answered for the process's forks and detaches so far.
+  void when_counted(int32_t pid, std::function<void()> done);
 
   // Tells a home that a shmat, which it has counted, has failed.
   void take_back(int32_t shmid, sysv::CallId attach);
@@ -87,7 +87,7 @@ class Segments final : private sysv::Waiter {
   };
 
   struct Counting {
-    int32_t detacher = 0;  // a pid, unless it adds mappings
+    int32_t pid = 0;
     std::vector<std::shared_ptr<void>> holds;
   };
 

@@ -1,4 +1,4 @@
-// Races of calls that wait for witnesses; see sysv::Inquiry.
+// Calls that wait for a suspected node, and controls that must not wait for ever.
 
 #include "sim/runs.h"
 #include "sim/stage.h"
@@ -9,10 +9,8 @@ namespace {
 constexpr int32_t kKey = 7;
 constexpr Duration kHop = 1200us;
 
-// The set has a holder and a sleeper, so the control needs a hearing as well as a summons. Each of the two
-// streams spoils one of those, if it runs during the other. Their calls come whether or not earlier ones have
-// ended.
-void expect_to_pass_streams(Simulation& sim, int command, const sysv::Request& spoils_summons) {
+// The calls of the two streams come whether or not earlier ones have ended.
+void expect_to_pass_streams(Simulation& sim, int command, const sysv::Request& stream) {
   Stage s(sim, {.machines = 10,
                 .settings = {.object_shards = 1, .page_shards = 1},
                 .weather = {.delay = kHop, .jitter = kHop / 4}});
@@ -21,7 +19,7 @@ void expect_to_pass_streams(Simulation& sim, int command, const sysv::Request& s
   s.call(holder, operate(set, op(0, 1, SEM_UNDO)));
   s.begin_to_sleep(sleeper, operate(set, op(0, 0)));
   sim.every(kHop / 2, [&] {
-    for (const sysv::Request& request : {get_value(set, 1), spoils_summons})
+    for (const sysv::Request& request : {get_value(set, 1), stream})
       s.begin(s.spawn(sim.random().pick(s.cluster.everyone())), request);
   });
   sim.run_for(50 * kHop);
@@ -53,21 +51,24 @@ void count_skips_a_dead_latecomer(Simulation& sim) {
   s.begin_to_sleep(s.spawn(machine_of(counter)), operate(set, op(0, 0)));
   s.expect(s.call(counter, count_sleepers(set, 0, true)).value == 1);
   sim.after(1s, s.faults.stall_agent(machine_of(holder)));
+  s.await_suspicion(holder);
   s.begin_to_sleep(dead, operate(set, op(0, 0)));
   s.faults.crash(machine_of(dead));
   s.expect(s.call(counter, count_sleepers(set, 0, true)).value == 1);
 }
 
-// The same with a take, which makes its dead process a holder after the reader has chosen its witnesses.
+// The same with a take, which makes its dead process a holder only when the stall ends.
 void value_omits_a_dead_latecomer(Simulation& sim) {
   Stage s(sim);
   Process &reader = s.stranger(), &holder = s.stranger(), &dead = s.stranger();
   const int32_t set = s.make_set(reader, 0);
   s.call(holder, operate(set, op(0, 1, SEM_UNDO)));
   sim.after(1s, s.faults.stall_agent(machine_of(holder)));
+  s.await_suspicion(holder);
   s.begin_to_sleep(dead, operate(set, op(0, -1, SEM_UNDO)));
   sim.after(1500ms, s.faults.stall_agent(machine_of(dead)));
   dead.kill();
+  s.await([&] { return dead.is_seen_to_end(); });
   s.expect(s.call(reader, get_value(set, 0)).value == 1);
 }
 
@@ -88,7 +89,7 @@ void status_omits_a_dead_latecomer(Simulation& sim) {
 
 }  // namespace
 
-std::vector<Scenario> hearing_scenarios() {
+std::vector<Scenario> suspect_scenarios() {
   return {
       {"removal-passes-look-ups", removal_passes_look_ups},
       {"setall-passes-listings", setall_passes_listings},

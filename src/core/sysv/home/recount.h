@@ -1,0 +1,91 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <list>
+
+#include "sysv/objects/segment.h"
+
+namespace keyspan::sysv {
+
+// The kernel holds nobody while it splits or merges a mapping, nor at every exec or unmapping. So whatever
+// shows a segment's count of mappings waits here, until the nodes that map it have counted again.
+//
+// A node has one question open at a time for each key space, and all that arrives meanwhile shares the next.
+//
+// A call that a change has overtaken waits for another round, as often as that takes. It then bars later
+// attaches, unless a node is suspected. A fork is counted at once, but its answer is barred, which keeps its
+// process from making another.
+class Recount {
+ public:
+  struct HeldSurvey {
+    Origin from;
+    Survey survey;
+    Ticket entered = 0;  // as Call's
+
+    KS_FIELDS(from, survey, entered)
+  };
+  using Held = std::variant<Call, HeldSurvey>;
+
+  // Numbers arrivals.
+  Ticket stamp() { return ++clock_; }
+
+  // These two are true if it must wait, and then take it.
+  bool hold_call(const Segment& segment, Call& call, const StepContext& context);
+  bool hold_survey(const Origin& from, const Survey& survey, std::vector<Origin> sharers,
+                   const StepContext& context);
+
+  // True if the call waited here.
+  bool withdraw(const Origin& from, CallId call, const StepContext& context);
+
+  void on_answer(const Origin& from, const Recounted& answer, const StepContext& context);
+  void expel(const Origin& origin);
+
+  // What need wait no longer, oldest first.
+  std::vector<Held> release(const StepContext& context);
+
+  void check_invariants(const StepContext& context) const;
+
+  KS_FIELDS(clock_, progress_, waits_)
+
+ private:
+  using Sharer = std::pair<Origin, KeySpaceId>;
+
+  // Each is an arrival.
+  struct Progress {
+    Ticket counted = 0;
+    Ticket asked = 0;  // of the open question, or 0
+    Ticket wanted = 0;
+
+    KS_FIELDS(counted, asked, wanted)
+  };
+
+  struct Round {
+    std::vector<Origin> awaited;
+    KeySpaceId space = kDefaultSpace;
+    Ticket since = 0;
+    bool binds = true;  // or else it waits for no suspect, and its call is then looked at again
+
+    KS_FIELDS(awaited, space, since, binds)
+  };
+
+  struct Wait {
+    Held held;
+    Round round;
+
+    KS_FIELDS(held, round)
+  };
+
+  Round round_for(const Segment& segment, const Call& call, const StepContext& context) const;
+  bool has_counted(const Origin& origin, const Round& round) const;
+  bool is_excused(const Origin& origin, const Round& round, const StepContext& context) const;
+  bool ask(Round& round, const StepContext& context);  // false if it awaits nobody
+  void put_question(const Sharer& sharer, Progress& progress, const StepContext& context) const;
+  const Round* barrier_before(const Call& call, const StepContext& context) const;
+
+  Ticket clock_ = 0;
+  absl::btree_map<Sharer, Progress> progress_;
+  std::list<Wait> waits_;
+};
+
+}  // namespace keyspan::sysv
