@@ -26,7 +26,6 @@ KEYS = itertools.count(1)
 HOLD = "(0, -1, UNDO)"
 SUSPECTED = 0.8  # seconds of silence
 WHY_IT_WAITS = "its end waits for a node that does not answer"
-RECVMSG = "47"  # in which shmat waits for its agent
 
 
 class Puppet:
@@ -320,13 +319,11 @@ def test_an_attach_on_its_way_never_shows_after_its_threads_end(world):
 def test_an_attach_on_its_way_does_not_count_after_its_threads_stop(world):
     id = world.segment()
     world.victim(f"shmat({world.segment()})")
-    waits_in = lambda: Path(f"/proc/{world.victim.host_pid}/syscall").read_text().split()[0]  # noqa: E731
-    world.machines.drill("cut", VICTIM)
-    world.victim.begin(f"shmat({id})")
-    eventually(lambda: waits_in() == RECVMSG, pause=0.001)
-    world.victim.stop()
-    seen = world.observer(f"nattch({id})")
-    world.machines.drill("heal")
+    with world.slow(seconds=0.2):
+        world.victim.begin(f"shmat({id})")
+        time.sleep(0.05)
+        world.victim.stop()
+        seen = world.observer(f"nattch({id})")
     assert world.spawn(VICTIM)(f"nattch({id})") == seen
     world.victim.signal(signal.SIGCONT)
     assert (world.victim.result(), world.observer(f"nattch({id})")) == (0, 1)

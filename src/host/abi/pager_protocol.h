@@ -79,7 +79,14 @@ enum class Verb : uint32_t {
 
   RestoreLost,  // these two are like ClearLost
   ReadSaved,
+
+  // An Attach whose `length` is kInTwoSteps only replies with a number. This follows as a call, with that
+  // number as its `length`, so the kernel holds the thread while the home counts it. The Attach's reply then
+  // waits.
+  Proceed,
 };
+
+inline constexpr uint64_t kInTwoSteps = 1;
 
 // Added to the size in the reply to a read-only Attach whose memfd can be mapped shared.
 inline constexpr int64_t kShareable = 1;

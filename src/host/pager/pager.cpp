@@ -91,7 +91,7 @@ void Pager::begin(programs::Server& server, sysv::Caller& caller) {
   parts_->wiring.server = &server;
   parts_->wiring.caller = &caller;
   server.add_observer(parts_->spaces);
-  server.set_pager(std::bind_front(&AttachServer::zero, &parts_->attach_server));
+  server.set_pager(std::bind_front(&AttachServer::handle_call, &parts_->attach_server));
 }
 
 void Pager::observe_waits(programs::WaitObserver* observer) { parts_->wiring.waits = observer; }

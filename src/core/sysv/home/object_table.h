@@ -377,13 +377,13 @@ class ObjectTable {
           standstill_.hold_detach(call, entry.object.header.space))
         return;
     }
-    if (call.expiry && call.expiry->has_passed(context.step.wall) && entry.object.would_succeed(call)) {
-      KS_PROBE("sysv: a call expires");
-      return context.tell(call.from, call.id, Expired{context.step.wall});
-    }
     if constexpr (kIsSegment) {
       entry.object.count_fork(call, context);
       if (recount_.hold_call(entry.object, call, context)) return;
+    } else if (call.expiry && call.expiry->has_passed(context.step.wall) &&
+               entry.object.would_succeed(call)) {
+      KS_PROBE("sysv: a call expires");
+      return context.tell(call.from, call.id, Expired{context.step.wall});
     }
     if (const auto* control = std::get_if<Control>(&call.request)) {
       const uint32_t mode = entry.object.header.mode;

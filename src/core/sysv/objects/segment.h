@@ -20,7 +20,6 @@ class Segment {
   uint64_t size() const { return status_.info.size; }
   const SegmentInfo& info() const { return status_.info; }
   bool has_offers() const { return false; }
-  bool would_succeed(const Call&) const { return true; }
   bool commutes(const Call&) const { return true; }
 
   // Removed, and no longer mapped.

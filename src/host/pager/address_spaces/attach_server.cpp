@@ -122,18 +122,30 @@ std::optional<programs::Identity> AttachServer::identify(ConnectionId id, const 
 void AttachServer::attach(ConnectionId id, const Request& request) {
   const std::optional<programs::Identity> who = identify(id, request);
   if (!who) return;
-  if (programs::proc::is_halted(who->host_pid, who->host_tid)) return reply(id, -EAGAIN);
-  const sysv::Subject& subject = who->subject;
-  wiring_.server->notice_deaths();  // the last detach of a removed segment may be among them
-  const sysv::CallId call =
-      wiring_.caller->call(subject, sysv::Attach{request.id, request.flags, true}, *this);
-  calls_[call] = {id,           request.id, subject.pid, (request.flags & SHM_RDONLY) != 0, who->host_pid,
-                  who->host_tid};
+  Call call{id, who->subject, who->host_tid, request.id, request.flags};
+  connections_.at(id).prepared.reset();
+  if (request.length != kInTwoSteps) return proceed(std::move(call));
+  connections_.at(id).prepared = std::move(call);
+  reply(id, static_cast<int64_t>(id));
 }
 
-bool AttachServer::can_claim(sysv::CallId call) {
-  const auto found = calls_.find(call);
-  return found != calls_.end() && !programs::proc::is_halted(found->second.host_pid, found->second.host_tid);
+void AttachServer::handle_call(uint32_t uid, const Request& request, const std::function<void(int)>& done) {
+  if (request.verb != Verb::Proceed) return zero(uid, request, done);
+  const Space* space = spaces_.find(request.token);
+  const auto found = connections_.find(request.length);
+  if (space == nullptr || found == connections_.end()) return done(EINVAL);
+  Connection& connection = found->second;
+  if (connection.space != space->id() || !connection.prepared || std::exchange(connection.busy, true))
+    return done(EINVAL);
+  connection.prepared->let_go = done;
+  proceed(*std::exchange(connection.prepared, std::nullopt));
+}
+
+void AttachServer::proceed(Call call) {
+  wiring_.server->notice_deaths();  // the last detach of a removed segment may be among them
+  const sysv::CallId id =
+      wiring_.caller->call(call.subject, sysv::Attach{call.shmid, call.flags, true}, *this);
+  calls_[id] = std::move(call);
 }
 
 void AttachServer::on_result(sysv::CallId call_id, sysv::Result result) {
@@ -144,30 +156,34 @@ void AttachServer::on_result(sysv::CallId call_id, sysv::Result result) {
   }
   const auto node = calls_.extract(call_id);
   if (node.empty()) return;
-  const Call& call = node.mapped();
-  if (result.value < 0) return reply(call.connection, result.restarts ? -EAGAIN : result.value);
+  answer_attach(call_id, node.mapped(), result);
+  node.mapped().let_go(0);
+}
 
+void AttachServer::answer_attach(sysv::CallId call_id, const Call& call, const sysv::Result& result) {
+  if (result.value < 0) return reply(call.connection, result.restarts ? -EAGAIN : result.value);
+  const bool read_only = (call.flags & SHM_RDONLY) != 0;
   const auto connection = connections_.find(call.connection);
   const uint64_t pages = pages::page_count(result.segment);
   if (connection != connections_.end() && pages < (uint64_t{1} << kAddressBits) / kPageSize) {
     try {
       // A driver's pin makes no copy in a shared mapping, but that takes a writable descriptor. It gives
       // nothing away to a caller who could attach writable, now or later.
-      const bool shareable = call.read_only && decode<bool>(result.data) == true &&
-                             !programs::proc::can_drop_rights(call.host_tid);
-      const os::Fd memfd = segments_.hold(result.segment, call.shmid, result.value,
-                                          !call.read_only || shareable, connection->second.uid);
+      const bool shareable =
+          read_only && decode<bool>(result.data) == true && !programs::proc::can_drop_rights(call.host_tid);
+      const os::Fd memfd = segments_.hold(result.segment, call.shmid, result.value, !read_only || shareable,
+                                          connection->second.uid);
       connection->second.promise = {call.shmid,
                                     call_id,
                                     {.end = pages * kPageSize,
                                      .segment = result.segment.id,
                                      .segment_pages = pages,
-                                     .read_only = call.read_only,
+                                     .read_only = read_only,
                                      .shareable = shareable}};
       return reply(call.connection, pages * kPageSize + (shareable ? kShareable : 0), memfd.get());
     } catch (const std::system_error& error) {
       os::warn_sparingly(
-          fmt::format("process {} cannot attach segment {}: {}", call.pid, call.shmid, error.what()));
+          fmt::format("process {} cannot attach segment {}: {}", call.subject.pid, call.shmid, error.what()));
     }
   }
   segments_.take_back(call.shmid, call_id);

@@ -23,8 +23,8 @@ class AttachServer final : private sysv::Waiter {
   // Takes connections again, after running out of descriptors.
   void sweep() { listening_.set_events(EPOLLIN); }
 
-  // A programs::PagerCall, for Zero.
-  void zero(uint32_t uid, const Request& request, const std::function<void(int error)>& done);
+  // A programs::PagerCall, for Zero and Proceed.
+  void handle_call(uint32_t uid, const Request& request, const std::function<void(int error)>& done);
 
   void end();
 
@@ -40,22 +40,23 @@ class AttachServer final : private sysv::Waiter {
     Mapping mapping;  // at address 0
   };
 
+  struct Call {
+    ConnectionId connection = 0;
+    sysv::Subject subject;
+    pid_t host_tid = 0;
+    int32_t shmid = 0;
+    int32_t flags = 0;
+    std::function<void(int error)> let_go = [](int) {};
+  };
+
   struct Connection {
     os::ForeignFd socket;
     os::EventLoop::Watch watch;
     uint32_t uid = 0;
     AddressSpaceId space{};
-    bool busy = false;  // a request is unanswered
+    bool busy = false;             // a request is unanswered
+    std::optional<Call> prepared;  // until its Proceed
     std::optional<Promise> promise;
-  };
-
-  struct Call {
-    ConnectionId connection = 0;
-    int32_t shmid = 0;
-    int32_t pid = 0;
-    bool read_only = false;
-    pid_t host_pid = 0;
-    pid_t host_tid = 0;
   };
 
   void accept_one();
@@ -63,6 +64,9 @@ class AttachServer final : private sysv::Waiter {
   void handle(ConnectionId id, const Request& request, os::Fd& descriptor);
   std::optional<programs::Identity> identify(ConnectionId id, const Request& request);
   void attach(ConnectionId id, const Request& request);
+  void proceed(Call call);
+  void answer_attach(sysv::CallId call_id, const Call& call, const sysv::Result& result);
+  void zero(uint32_t uid, const Request& request, const std::function<void(int error)>& done);
   void mapped(ConnectionId id, Space& space, const Request& request);
   void recover(ConnectionId id, Space& space, const Request& request);
   bool begin_fanout(uint32_t uid, pages::SegmentId segment);
@@ -74,7 +78,7 @@ class AttachServer final : private sysv::Waiter {
   void close(ConnectionId id);
 
   void on_result(sysv::CallId call, sysv::Result result) override;
-  bool can_claim(sysv::CallId call) override;
+  bool can_claim(sysv::CallId) override { return true; }
 
   Wiring& wiring_;
   Segments& segments_;

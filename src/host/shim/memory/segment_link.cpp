@@ -32,6 +32,8 @@ long PagerLink::ask(pager::Request request, int send, int* received) {
   if (is_guarded()) request.token = token();
   request.tid = static_cast<int32_t>(raw(SYS_gettid));
   request.image = own_image();
+  const bool attaches = request.verb == pager::Verb::Attach;
+  if (attaches) request.length = pager::kInTwoSteps;
   if (!borrowed_) borrowed_.emplace();
   const std::span descriptors(received, received == nullptr ? 0 : 1);
   for (;; pause_briefly()) {
@@ -41,6 +43,12 @@ long PagerLink::ask(pager::Request request, int send, int* received) {
     pager::Reply reply{};
     long size = send_packet(socket_, &request, sizeof(request), send);
     if (size > 0) size = receive_packet(socket_, &reply, sizeof(reply), descriptors);
+    if (attaches && size == sizeof(reply) && reply.value >= 0) {
+      if (const long error =
+              ask_pager_held({.verb = pager::Verb::Proceed, .length = static_cast<uint64_t>(reply.value)}))
+        return error;
+      size = receive_packet(socket_, &reply, sizeof(reply), descriptors);
+    }
     if (size != sizeof(reply)) {
       if (answered_) die("the agent hung up during a shared memory call; see its log");
       hang_up();  // it has too many connections
