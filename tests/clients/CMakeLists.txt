@@ -36,6 +36,7 @@ file(CONFIGURE OUTPUT empty.c CONTENT "int unused;")
 client(patcher-in-library ${CMAKE_CURRENT_BINARY_DIR}/empty.c)  # its main is the library's
 target_link_libraries(patcher-in-library PRIVATE patcher_library)
 client(pinner pinner.c)
+client(heir-static heir.c STATIC)
 client(orphaner-static orphaner.c STATIC)
 client(restarter restarter.c)
 client(restarter-static restarter.c STATIC)

@@ -10,7 +10,7 @@ import struct
 from pathlib import Path
 
 import pytest
-from localcluster import LocalCluster, eventually
+from localcluster import BIN, LocalCluster, eventually
 from test_ends import HOLD, VICTIM, WHY_IT_WAITS, Puppet, World, world  # noqa: F401 (a fixture)
 
 SET = "libc.semget({key}, 1, 0o1600)"
@@ -85,6 +85,22 @@ def test_a_held_exit_holds_no_other_after_mlockall(world):
     eventually(lambda: WHY_IT_WAITS in world.victim.errors.read_text())
     neighbour.signal(signal.SIGKILL)
     assert neighbour.is_seen_to_end(1)
+
+
+def test_a_static_child_that_has_made_no_call_holds_no_other_exit(world, tmp_path):
+    id, life = world.segment(), tmp_path / "life"
+    os.mkfifo(life)
+    parent = world.machines.start(VICTIM, [BIN.parent / "tests/clients/heir-static", str(id), life])
+    with life.open("wb", buffering=0) as pipe:
+        world.machines.drill("cut", VICTIM)
+        pipe.write(b"x")
+        closing = select.poll()
+        closing.register(pipe, 0)
+        assert not closing.poll(500)
+        world.victim.signal(signal.SIGKILL)
+        assert world.victim.is_seen_to_end(20)
+    world.machines.drill("heal")
+    assert (parent.wait(60), world.observer(f"nattch({id})")) == (0, 0)
 
 
 def test_a_lock_that_was_kept_through_exec_holds_no_other_exit(world):

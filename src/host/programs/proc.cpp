@@ -76,17 +76,6 @@ bool is_dying(const std::optional<Stat>& stat) {
   return !stat || (stat->flags & kDyingFlags) != 0 || (stat->pending_signals >> (SIGKILL - 1) & 1) != 0;
 }
 
-// "0" until the thread has left its run queue.
-std::string place_of_wait(pid_t pid, pid_t tid) {
-  return os::read_proc(pid, fmt::format("task/{}/wchan", tid));
-}
-
-// A frozen thread shows state S, or D under cgroup v1, so only where it waits tells.
-bool is_freezer(const std::string& place) {
-  return std::ranges::any_of(std::array{"do_freezer_trap", "get_signal", "__refrigerator"},
-                             [&](const char* trap) { return absl::StartsWith(place, trap); });
-}
-
 }  // namespace
 
 std::optional<Status> status(pid_t tid) {
@@ -247,14 +236,6 @@ bool sleeps_by_itself(int node_proc, int32_t tid) {
   if (function == "0" || absl::StrContains(function, "seccomp") || absl::StrContains(function, "userfault"))
     return false;
   return read_stat(open_own("stat")).value_or(Stat{}).state == 'S' && waits_in() == function;
-}
-
-bool is_halted(pid_t pid, pid_t tid) {
-  const os::Fd file = open_stat(pid, tid);
-  if (!file) return errno == ENOENT || errno == ESRCH;
-  const std::optional<Stat> stat = read_stat(file);
-  return is_dying(stat) || stat->state == 'T' ||
-         (stat->state != 't' && stat->state != 'R' && is_freezer(place_of_wait(pid, tid)));
 }
 
 AddressSpace::AddressSpace(pid_t tid) : map_(os::open_proc(tid, "pagemap")) {}

@@ -75,10 +75,6 @@ Departure departure_of(pid_t pid, pid_t tid);
 // Whether a thread of the node is in state S, and neither in the seccomp filter nor waiting for a page.
 bool sleeps_by_itself(int node_proc, int32_t tid);
 
-// Whether a thread that waits outside a call is stopped, frozen or dying. One that is traced does not count,
-// since it stops at each system call.
-bool is_halted(pid_t pid, pid_t tid);
-
 // Stands for the address space that a thread had when this was made.
 class AddressSpace {
  public:

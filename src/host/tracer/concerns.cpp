@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <array>
+#include <csignal>
 
 #include "shim/locks/file_locks.h"
 #include "shim/locks/futexes.h"
@@ -175,8 +176,11 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
     case SYS_get_robust_list:
       return {.before = space != nullptr && space->is_resident()};
     case SYS_set_robust_list:
-      return {.before = space != nullptr && space->is_resident() &&
-                        may_hide_robust_mutexes(thread, call.arguments[0], *space)};
+      if (space == nullptr || !space->is_resident()) return {};
+      // glibc's fork empties the child's list, so only now can the child get an exit word.
+      return {.before = may_hide_robust_mutexes(thread, call.arguments[0], *space),
+              .after = tgkill(thread, thread, 0) == 0 && may_have_segments(thread, space) &&
+                       !warden::has_own_filter(thread)};
     case SYS_execve:
     case SYS_execveat:
       // A program that the shim has never run in has nothing to announce, and its filter may forbid a visit.
@@ -235,6 +239,7 @@ bool has_news(pid_t thread, const programs::SystemCall& call, long result) {
       return false;
     case SYS_flock:
     case SYS_fcntl:
+    case SYS_set_robust_list:
       return result == 0;
     case SYS_read:
       return result > 0 && is_state_file(thread, call.arguments[0]);

@@ -35,11 +35,6 @@ void get_exit_word() {
   take_seat(Need::Optional);
 }
 
-void start_forked_child() {
-  note_fork(0);
-  if (is_guarded()) get_exit_word();
-}
-
 __attribute__((constructor)) void inherit_undo() {
   const NumberedPath mark(programs::kUndoMarksPath, static_cast<pid_t>(raw(SYS_getpid)), "");
   if (marked(SYS_access, mark.text, F_OK) == 0) get_exit_word();
@@ -80,6 +75,11 @@ bool allows_clone(const programs::SystemCall& call) {
 long note_fork(long result) {
   if (result >= 0) ring(result > 0 ? pager::Bell::Forked : pager::Bell::Settle);
   return result;
+}
+
+void start_forked_child() {
+  note_fork(0);
+  if (is_guarded()) get_exit_word();
 }
 
 // glibc keeps the word at the top of the stack.

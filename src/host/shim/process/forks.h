@@ -18,4 +18,7 @@ bool allows_clone(const programs::SystemCall& call);
 // child's attachments are counted by then. The child's call also tells the pager who it is.
 long note_fork(long result);
 
+// The same for a child whose libc has set it up. One with segments also gets an exit word.
+void start_forked_child();
+
 }  // namespace keyspan::shim

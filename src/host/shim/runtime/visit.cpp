@@ -129,6 +129,8 @@ void after(const SystemCall& call, long result) {
     case SYS_fcntl:
       if (!may_refuse_file_locks()) allows_file_lock(call);
       return;
+    case SYS_set_robust_list:
+      return start_forked_child();
     case SYS_fork:
     case SYS_clone:
     case SYS_clone3: {
