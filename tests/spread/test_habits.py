@@ -124,6 +124,15 @@ HABITS = {
             os.killpg(pid, number)
             say(wait(pid), read_all(out)); os.close(out)
     """,
+    "a_worker_makes_its_own_group": """
+        for code, number in (("os.setsid()", SIGTERM), ("os.setpgrp()", SIGKILL)):
+            out, into = pipe()
+            pid = start_ready(code + "; os.fork() and ready(); pause()")
+            os.close(into)
+            say(libc.killpg(pid, 0), libc.killpg(pid, number), wait(pid), read_all(out)); os.close(out)
+        pid = start_ready("ready(); pause()")
+        say(libc.killpg(pid, SIGKILL), ctypes.get_errno(), libc.kill(pid, SIGTERM), wait(pid))
+    """,
     "a_worker_signals_its_group": """
         for code in ("os.kill(0, SIGTERM)", "os.killpg(os.getpgrp(), SIGTERM)", "os.kill(0, SIGKILL)", "os.system('kill 0')"):
             out, into = pipe()

@@ -17,8 +17,9 @@ inline constexpr int64_t kStandInsGroup = 1;
 // With this value it sends nothing, but waits until the workers have what was sent to their stand-ins.
 inline constexpr int64_t kFlushStandIns = 2;
 
-// With this value, SIGKILL goes to the worker of a stand-in, which can then pass on its last output. Any
-// other target gives ESRCH.
+// With this value it passes the stand-in by. That is for SIGKILL, so that the stand-in can still write its
+// worker's last output, and for a process group that the worker has made since it started. Anything else
+// gives ESRCH.
 inline constexpr int64_t kWorkerOnly = 3;
 
 }  // namespace keyspan::spread

@@ -142,8 +142,9 @@ struct Signal {
   int32_t sender = 0;  // 0 for the kernel, or a process outside
   bool queued = false;
   uint64_t value = 0;
+  bool for_new_group = false;  // which the worker has made since it started
 
-  KS_FIELDS(number, for_group, sender, queued, value)
+  KS_FIELDS(number, for_group, sender, queued, value, for_new_group)
 };
 
 // The worker signals a process of the origin, where only the stand-in has its pid. It is answered with Done.

@@ -106,7 +106,7 @@ void Guests::on_readable(Key key) {
     }
     if (!message) return;
     if (std::holds_alternative<spread::Done>(*message)) {
-      context_.server.settle_signal(guest.pid, guest.signal, [this, key] { report(key, spread::Done{}); });
+      context_.server.settle_signal(guest.pid, guest.signal, [this, key, message] { report(key, *message); });
       continue;
     }
     report(key, *message);

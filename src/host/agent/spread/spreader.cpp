@@ -44,14 +44,16 @@ bool Spreader::serve(const programs::Signal& signal, const std::function<void(in
   const uint64_t mark = signal.queued || signal.mirror ? 0 : signal.value;
   if (mark == spread::kFlushStandIns)
     stand_ins_.flush_signals(signal.target, signal.sender, [done] { done(0); });
-  if (mark == spread::kWorkerOnly && !stand_ins_.kill_worker(signal, [done] { done(0); })) done(ESRCH);
+  if (mark == spread::kWorkerOnly && !stand_ins_.signal_worker(signal, done)) done(ESRCH);
   return mark == spread::kFlushStandIns || mark == spread::kWorkerOnly;
 }
 
 void Spreader::deliver(const programs::Signal& signal, const std::function<void(int)>& done) {
-  if (signal.value != spread::kStandInsGroup && stand_ins_.kill_worker(signal, [done] { done(0); })) return;
-  const auto sent = [this, done, number = signal.number](int error, int32_t target, int32_t sender) {
-    error != 0 || number == 0 ? done(error) : stand_ins_.flush_signals(target, sender, [done] { done(0); });
+  if (signal.value != spread::kStandInsGroup && stand_ins_.signal_worker(signal, done)) return;
+  const auto sent = [this, done, signal](int error, int32_t target, int32_t sender) {
+    if (error == ESRCH && target < 0 && stand_ins_.signal_worker(signal, done)) return;
+    error != 0 || signal.number == 0 ? done(error)
+                                     : stand_ins_.flush_signals(target, sender, [done] { done(0); });
   };
   if (stand_ins_.send_for_worker(signal, sent)) return;
   context_.server.deliver(signal, [=](int error) { sent(error, signal.target, signal.sender); });

@@ -171,8 +171,8 @@ void StandIns::on_message(const Origin& host, uint64_t number, const spread::Mes
   if (const auto* end = std::get_if<spread::Ended>(&message)) return on_ended(worker, *end);
   if (const auto* taken = std::get_if<spread::Taken>(&message)) {
     worker.untaken -= taken->bytes;
-  } else if (std::holds_alternative<spread::Done>(message)) {
-    deliver_next(worker);
+  } else if (const auto* done = std::get_if<spread::Done>(&message)) {
+    deliver_next(worker, done->error);
   } else if (worker.channel) {
     worker.launch.reset();
     worker.channel->send(message);

@@ -22,8 +22,8 @@ class StandIns final : programs::ProcessObserver {
   // stand-ins among them have the signal too.
   void flush_signals(int32_t target, int32_t sender, std::function<void()> done);
 
-  // False unless this is a SIGKILL for a running worker, from one who may send it.
-  bool kill_worker(const programs::Signal& signal, std::function<void()> done);
+  // False unless it is a signal for spread::kWorkerOnly, from one who may send it.
+  bool signal_worker(const programs::Signal& signal, std::function<void(int error)> done);
 
   // Sends a signal that a worker has addressed to this node. False if it is not for a stand-in to send.
   bool send_for_worker(const programs::Signal& signal,
@@ -49,6 +49,7 @@ class StandIns final : programs::ProcessObserver {
   struct Delivery {
     std::optional<spread::Signal> signal;  // none for a flush, which only waits its turn
     Pending pending;
+    std::shared_ptr<int> error;  // if the sender is to know
   };
 
   struct Worker {
@@ -99,7 +100,7 @@ class StandIns final : programs::ProcessObserver {
   void on_signal_request(Worker& worker, const spread::Message& message);
   void on_stopped(Worker& worker, int signal);
   void deliver(Worker& worker, Delivery delivery);
-  void deliver_next(Worker& worker);
+  void deliver_next(Worker& worker, int error);
   void deliver_unblockable(Worker& worker, int signal, bool for_group);
   void skip_flushes(Worker& worker);
   void look_for_stop(Worker& worker);

@@ -60,12 +60,16 @@ void StandIns::flush_signals(int32_t target, int32_t sender, std::function<void(
   }
 }
 
-bool StandIns::kill_worker(const programs::Signal& signal, std::function<void()> done) {
-  if (signal.number != SIGKILL || !contains(signal.target)) return false;
-  Worker& worker = *by_pid_[signal.target];
-  if (worker.launch || worker.is_leaving || !may_send(signal, worker.who)) return false;
-  doomed_.emplace(worker.who.process, context_.loop.turn_time() + kLastWordsPatience);
-  deliver(worker, {spread::Signal{SIGKILL}, afterwards(std::move(done))});
+bool StandIns::signal_worker(const programs::Signal& signal, std::function<void(int)> done) {
+  const bool for_group = signal.target < 0;
+  if ((!for_group && signal.number != SIGKILL) || !contains(signal.leader())) return false;
+  Worker& worker = *by_pid_[signal.leader()];
+  if ((worker.launch && !for_group) || worker.is_leaving || !may_send(signal, worker.who)) return false;
+  if (!for_group) doomed_.emplace(worker.who.process, context_.loop.turn_time() + kLastWordsPatience);
+  const auto error = std::make_shared<int>(0);
+  deliver(worker,
+          {spread::Signal{.number = signal.number, .for_new_group = for_group},
+           afterwards([error, done = std::move(done)] { done(*error); }), for_group ? error : nullptr});
   return true;
 }
 
@@ -143,8 +147,9 @@ void StandIns::deliver(Worker& worker, Delivery delivery) {
   if (worker.deliveries.size() == 1) post(worker, *worker.deliveries.front().signal);
 }
 
-void StandIns::deliver_next(Worker& worker) {
+void StandIns::deliver_next(Worker& worker, int error) {
   if (worker.deliveries.empty()) return;
+  if (worker.deliveries.front().error) *worker.deliveries.front().error = error;
   std::vector<Pending> finished;
   do {
     finished.push_back(std::move(worker.deliveries.front().pending));

@@ -72,7 +72,7 @@ class Runner {
   os::Fd open_in_cgroup(const char* name, int flags) const;
   bool read_report();
   void on_message(Message& message);
-  void send_signal(const Signal& signal) const;
+  int send_signal(const Signal& signal) const;
   void reap();
   bool has_processes() const;
 
@@ -209,22 +209,21 @@ void Runner::on_message(Message& message) {
   if (const auto* data = std::get_if<Data>(&message)) demand_.on_data(data->stream);
   streams_.on_message(message);
   if (const auto* adopted = std::get_if<Adopted>(&message)) guest_.parent = adopted->parent;
-  if (const auto* signal = std::get_if<Signal>(&message)) {
-    send_signal(*signal);
-    channel_.send(Done{});
-  }
+  if (const auto* signal = std::get_if<Signal>(&message)) channel_.send(Done{send_signal(*signal)});
 }
 
 // With the user's rights, except that no worker survives its stand-in.
-void Runner::send_signal(const Signal& signal) const {
-  if (signal.number == SIGKILL && !status_) kill(worker_, SIGKILL);
-  if ((status_ && !signal.for_group) || setresuid(launch_.rights.uid, launch_.rights.uid, 0) != 0) return;
-  if (signal.queued && !signal.for_group) {
-    sigqueue(worker_, signal.number, {.sival_ptr = reinterpret_cast<void*>(signal.value)});
-  } else {
-    kill(signal.for_group ? -guest_.group.here : worker_, signal.number);
-  }
+int Runner::send_signal(const Signal& signal) const {
+  const pid_t target = signal.for_new_group ? -worker_ : signal.for_group ? -guest_.group.here : worker_;
+  if (signal.number == SIGKILL && !status_ && !signal.for_new_group) kill(worker_, SIGKILL);
+  if (status_ && !signal.for_group) return ESRCH;
+  if (setresuid(launch_.rights.uid, launch_.rights.uid, 0) != 0) return errno;
+  const sigval value{.sival_ptr = reinterpret_cast<void*>(signal.value)};
+  const int result =
+      signal.queued && target > 0 ? sigqueue(target, signal.number, value) : kill(target, signal.number);
+  const int error = result == 0 ? 0 : errno;
   std::ignore = setresuid(0, 0, 0);
+  return error;
 }
 
 // The kernel holds the worker's exit until its pages are saved and its undo is committed.

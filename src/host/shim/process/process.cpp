@@ -157,6 +157,7 @@ long send_signal(pid_t pid, int signal) {
     return route == Route::Refused ? -EPERM : ask_to_kill(pid, signal);
   const long result = doubt_absence(kill_here(pid, signal));
   if (result == -ESRCH && pid < -1 && pid != INT32_MIN) {
+    if (may_have_spread() && ask_to_kill(pid, signal, spread::kWorkerOnly) == 0) return 0;
     if (const std::optional<pid_t> group = outside_group_led_by(-pid)) return send_signal(-*group, signal);
   }
   return result;
