@@ -1,5 +1,6 @@
 // How many waits and transfers each pattern of access takes, on simulated time.
 
+#include "pages/prefetch/trail.h"
 #include "pages/testing/test_cluster.h"
 
 namespace keyspan::pages {
@@ -63,21 +64,20 @@ TEST_F(PageTraffic, ARewriteAsksForNoRightThatWouldBeRefused) {
   EXPECT_EQ(cluster.guessed_writes, before);
 }
 
-TEST_F(TrafficWithoutStrictSaves, ForeseenColumnsCostNoFaultForEachRow) {
-  constexpr PageIndex kMatrix = 4000;
-  for (uint64_t step = 1; step <= 8; ++step) {
-    for (PageIndex page = 0; page < kMatrix; ++page) cluster.store(0, segment, page, step);
-    cluster.save(0);
-    const uint64_t before = stats(1).faults;
-    std::minstd_rand gaps;  // NOLINT(cert-msc*)
-    for (PageIndex page = 0; page < kMatrix; page += 2 + gaps() % 3)
-      ASSERT_EQ(cluster.load(1, segment, page), step);
-    cluster.nodes[1].cache.begin_call({.thread = 1, .process = 1, .key = 1}, [] {});
-    cluster.nodes[1].cache.end_call(1, true);
-    if (step > 3) {
-      EXPECT_LT(stats(1).faults - before, 200) << step;
-    }
+TEST(Trail, ForeseenColumnsCostNoFaultForEachRow) {
+  Footprint columns;
+  for (PageIndex page = 0; page < kExtentPages; page += 2) columns.add(1, {page, 1}, Access::Read);
+  Trail trail;
+  trail.foresee(columns, false);
+  PageSet mapped;
+  unsigned faults = 0;
+  for (PageIndex page = 0; page < kExtentPages; page += 2) {
+    if (mapped.has(page)) continue;
+    ++faults;
+    mapped |= trail.show({1, page}, PageSet::all(), {}).pages;
   }
+  EXPECT_LT(faults, 32);
+  EXPECT_TRUE(mapped == columns.in({1, 0}).used);
 }
 
 TEST_F(TrafficWithoutStrictSaves, ALongRewriteClearsCopiesFurtherAheadThanItRisksPages) {
