@@ -22,17 +22,21 @@ class Rewriter(Puppet):
             assert self.ask("store", page, self.stamp) == self.stamp
         assert self.ask("setval", 0, 1) == 0
 
-    def crossings(self, nodes):
-        """How often each saved page crosses the network in one more rewrite."""
+    def saves_cross_once(self):
+        return crossings(self._cluster, "pages_saved", self.rewrite) < 1.05
 
-        def totals():
-            counters = [self._cluster.ask_agent(node, "activity")["counters"] for node in nodes]
-            return [sum(each[name] for each in counters) for name in ("bytes_sent", "pages_saved")]
 
-        before = totals()
-        self.rewrite()
-        sent, saved = (after - earlier for earlier, after in zip(before, totals()))
-        return sent / 4096 / saved
+def crossings(cluster, counter, action):
+    """How often each page that the counter counts during the action crosses the network."""
+
+    def totals():
+        counters = [cluster.ask_agent(node, "activity")["counters"] for node in range(cluster.nodes)]
+        return [sum(each[name] for each in counters) for name in ("bytes_sent", counter)]
+
+    before = totals()
+    action()
+    sent, pages = (after - earlier for earlier, after in zip(before, totals()))
+    return sent / 4096 / pages
 
 
 def check(reader, stamp):
@@ -43,8 +47,21 @@ def check(reader, stamp):
 def test_saves_come_to_cross_the_network_once_wherever_the_writer_goes(cluster):
     for node in 4, 1:
         writer = Rewriter(cluster, node)
-        eventually(lambda: writer.crossings(range(cluster.nodes)) < 1.05, patience=180, what="one crossing")
+        eventually(writer.saves_cross_once, patience=180, what="one crossing")
     check(Puppet(cluster, 0), writer.stamp)
+
+
+def test_pages_do_not_cross_the_network_to_either_member_of_their_chain(cluster):
+    writer = Rewriter(cluster, 4)
+    writer.rewrite()
+    writer.process.communicate(timeout=60)
+    eventually(lambda: cluster.ask_agent(4, "activity")["gauges"]["resident_pages"] == 0)
+
+    def read_everywhere():
+        for node in range(cluster.nodes):
+            check(Puppet(cluster, node), writer.stamp)
+
+    assert crossings(cluster, "pages_fetched", read_everywhere) < 0.7  # three nodes of five have no copy
 
 
 @pytest.mark.parametrize("victim", [4, 1], ids=["writer", "other"])
@@ -55,7 +72,7 @@ def test_a_crash_while_heads_move_loses_no_released_page(waiting, victim):
         return waiting.ask_agent(0, "status")["shards"]["repairing"] > 0
 
     with Weather(waiting, "--delay-ms", 5):  # so that the moves last long enough to be hit
-        eventually(lambda: writer.crossings(range(5)) < 1.05 or is_moving(), patience=180, what="a move")
+        eventually(lambda: writer.saves_cross_once() or is_moving(), patience=180, what="a move")
         waiting.drill("crash", victim)
     if victim != 4:
         writer.rewrite()

@@ -111,12 +111,22 @@ struct Delivery {
   KS_FIELDS(shard, epoch, to, applied, first, notices, horizon)
 };
 
+// Tail to a page shard's head, in place of a Delivery to that node. The head has made the same notices, so
+// their pages need not travel.
+struct Committed {
+  ShardId shard = 0;
+  Delivery delivery;  // without its notices
+  Sequence count = 0;
+
+  KS_FIELDS(shard, delivery, count)
+};
+
 // Head to caller: see Step::notify_early.
 struct Preview {
   ShardId shard = 0;
   Epoch epoch = 0;
   Origin to;
-  Sequence number = 0;  // of the notice
+  Sequence number = 0;  // of the notice, if that waits
   Bytes notice;
 
   KS_FIELDS(shard, epoch, to, number, notice)
@@ -186,7 +196,7 @@ struct Invitation {
 };
 
 using Message = std::variant<Submit, Forward, Delivery, Copy, Copied, Hurry, Preview, RoomWanted, RoomGranted,
-                             Pressure, Invitation, Entrust, Receipt>;
+                             Pressure, Invitation, Entrust, Receipt, Committed>;
 
 inline ShardId shard_of(const Message& message) {
   return std::visit([](const auto& body) { return body.shard; }, message);

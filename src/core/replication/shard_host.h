@@ -78,6 +78,8 @@ class ShardHost {
   // These two return how many previews the step made.
   size_t order(ShardId id, const Origin& origin, Action action);
   size_t step(ShardId id, Entry entry);
+  void deliver(Delivery delivery);
+  void deliver_own(Committed committed);
   void send_receipts(ShardId id);
   template <class News>
   void tell_caller(News news);
