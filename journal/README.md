@@ -74,6 +74,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [Serving static programs and inline calls](decisions/tracing-static-programs.md)
 - [Inline calls in libraries and generated code](decisions/inline-calls.md)
 - [Holding a process in its exit](decisions/held-exits.md)
+- [Three hops for every call](decisions/three-hops.md)
 - [Calls and functions that the tracer cannot find](decisions/hidden-calls.md)
 - [Programs that bring their own libc](decisions/old-libcs.md)
 - [One key for one file](decisions/ftok.md)
@@ -495,7 +496,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [tsan-dies-at-login](bugs/tsan-dies-at-login.md) | A batch task with ThreadSanitizer died before main |
 | [tsan-program-dies-of-wake](bugs/tsan-program-dies-of-wake.md) | A ThreadSanitizer program that handled a signal was killed by the wake signal |
 | [two-drains-hang](bugs/two-drains-hang.md) | Two drains at once left too few nodes, and both hung |
-| [two-ends-order](bugs/two-ends-order.md) | Two ends on two nodes were applied in the wrong order (open for a fork's last pid) |
+| [two-ends-order](bugs/two-ends-order.md) | Two ends on two nodes were applied in the wrong order |
 | [two-execs-killed-by-wake](bugs/two-execs-killed-by-wake.md) | The wake signal killed a new program while the first thread was in an `exec` too |
 | [two-mremaps](bugs/two-mremaps.md) | Two threads that moved attachments made the agent forget one |
 | [two-trials-never-elect](bugs/two-trials-never-elect.md) | Two trial machines in one council said for ever that it was electing a leader |

@@ -72,7 +72,7 @@ BUGS = {
         "false",
     ),
     "assured-behind-another-offer": Bug(
-        "deliveries_.empty() && message &&",
+        "message && stands_apart(delivery) &&",
         "message &&",
     ),
     "head-goes-to-an-equal": Bug(

@@ -22,9 +22,8 @@ and that call does not sleep. A note in the tracer would not do: after a `longjm
 The last test in `tests/clients/test_inline_ends.py` shows it.
 
 ## A call that is still on its way
-A `semop` made during a cut can reach its home after both its alarm and a later post. It leaves those units, as on Linux and in 0.5.0: the home summons a call that others have overtaken,
-and a thread with a handler due refuses a summons as it does an offer. [Holding the caller](../decisions/held-calls.md) does not make that question needless, since a program knows when its alarm was due.
-Whatever replaces summonses must keep `test_an_alarmed_call_leaves_what_is_posted_later_in_a_cut` in `tests/clients/test_held_calls.py` passing.
+A `semop` made during a cut can reach its home after both its alarm and a later post. It leaves those units, because it [expires](../decisions/three-hops.md#an-alarm) on the way.
+The two `test_an_alarmed_call_*` in `tests/clients/test_held_calls.py` show it.
 
 ## What is left
-A `semop` whose units were there all along takes them, even if its alarm fires on the way. Linux would have returned before the alarm. Here a handler that jumps skips the result, as it did in 0.5.0.
+A call that arrives before it expires takes what is there, even if its alarm fires on the way. Linux would have returned before the alarm. Here a handler that jumps skips the result, as it did in 0.5.0.

@@ -1,5 +1,7 @@
 # A crashed machine's undo came after that of a later exit
 
+Inquiries [have been deleted](../decisions/three-hops.md). A set waits only for suspected nodes, a fork waits to be counted, and a segment asks only for a recount.
+
 Found by the model tester of calls. A producer posted and a consumer took, both with SEM_UNDO. The consumer's node crashed, and 1.5 s later the
 producer exited. Its undo was clamped at zero, the crashed node's followed at the lease's end, and the value stayed 1.
 

@@ -1,5 +1,7 @@
 # A count or a value showed a process that had died
 
+Inquiries [have been deleted](../decisions/three-hops.md). A set waits only for suspected nodes, a fork waits to be counted, and a segment asks only for a recount.
+
 **Found by** reading the inquiry, in search of an alarm that had been seen once: `GETZCNT` counted a sleeper that was not there, with three
 copies, on a bad network, 6 s after a crash. That run's record was not examined, so this bug fits the alarm but is not proven to be its cause.
 

@@ -1,5 +1,7 @@
 # A creation, removal, setting or last pid took effect after its process's death was seen
 
+Summonses [have been deleted](../decisions/three-hops.md), since the kernel now holds each caller.
+
 **Found by** us, as what [late-semop](late-semop.md) left.
 
 **Cause.** Creations, `IPC_SET` and `IPC_RMID` were never summoned, and segments and keys had no line. Posts were taken to commute, which they do in all but the last pid.

@@ -1,5 +1,7 @@
 # A semop or msgsnd took effect after its thread's death was seen
 
+Summonses [have been deleted](../decisions/three-hops.md), since the kernel now holds each caller.
+
 **Found by** the authors of 0.4.0, who listed it, and again by the model tester of clients. A take was on its way when its process was killed.
 Another process saw the death and posted, the post arrived first, and the dead process took the unit. A late post changed a value that a
 watchdog had already read, and a late message followed the one that closed its job. A stop, or a handler that left by `longjmp`, did the same.

@@ -1,5 +1,7 @@
 # A stopped thread's shmat raised shm_nattch after the stop was seen
 
+Summonses [have been deleted](../decisions/three-hops.md), since the kernel now holds each caller.
+
 **Found by** us, as what [late-control](late-control.md) left.
 
 **Cause.** `shmat` was the one change that was never summoned, since the pager did not know its thread.

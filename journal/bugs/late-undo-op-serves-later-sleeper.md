@@ -1,5 +1,7 @@
 # A dead process's call got past the summons
 
+Summonses [have been deleted](../decisions/three-hops.md), since the kernel now holds each caller.
+
 **Found by** the model testers `b-core` and `b-cluster`, on the first [summons](late-semop.md). A process was killed during a cut, with a call in flight.
 
 - Its `SEM_UNDO` post or take served a sleeper that began after the death, though the undo had reversed it by then.

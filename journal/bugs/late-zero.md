@@ -1,5 +1,7 @@
 # A wait for zero saw a zero that was gone before it began
 
+Inquiries [have been deleted](../decisions/three-hops.md). A set waits only for suspected nodes, a fork waits to be counted, and a segment asks only for a recount.
+
 Found by the model tester of calls. A lock's holder died during a short cut, with another process asleep for the lock. A third saw the death and
 then waited for zero. The undo arrived last, and the wait returned 0, though on Linux the sleeper had held the lock since the death.
 

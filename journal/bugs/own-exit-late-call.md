@@ -1,5 +1,7 @@
 # A dead process's msgrcv took a message that was sent after its end
 
+The claim for a message that is already there [has been deleted](../decisions/three-hops.md), since the kernel now holds each caller.
+
 Found by the model tester of clients, for `_exit`, `raise` and a static program's `exit`. It was known for kills from outside. A `msgrcv` was on
 its way when its process ended. Someone saw that end and sent a message, which reached the home first, and the late call took it.
 

@@ -1,5 +1,7 @@
 # IPC_RMID went round between a summons and a hearing for ever
 
+Summonses [have been deleted](../decisions/three-hops.md), since the kernel now holds each caller.
+
 **Found by** a model tester, who saw a removal take 419 ms where other calls took 30, read the cause in the code, and could not make it hang.
 
 **Cause.** A control on a set with sleepers and `SEM_UNDO` holders needs two proofs at once. A summons shows that its own thread lives, and a

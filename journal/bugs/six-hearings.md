@@ -1,5 +1,7 @@
 # A busy segment's status could miss an exit
 
+Inquiries [have been deleted](../decisions/three-hops.md). A set waits only for suspected nodes, a fork waits to be counted, and a segment asks only for a recount.
+
 **The wait under "Cost" is fixed.** From the second round on, the home counts a fork at once but keeps its answer, and `fork` waits for that answer for up to 0.2 s. So forks pause for a round, and agents need not know of rounds.
 The test is `Witnesses.AProcessThatForksWheneverItCanDoesNotKeepACallWaiting`.
 

@@ -1,5 +1,7 @@
 # A suspected node's late end replaced a later caller's pid
 
+Inquiries [have been deleted](../decisions/three-hops.md). A set waits only for suspected nodes, a fork waits to be counted, and a segment asks only for a recount.
+
 **Found by** CI, on a machine that ran ten times slower than usual: `test_detach_is_seen` saw `shm_lpid` name a process that had ended before the last `shmat`.
 
 **Cause.** The test's cut of 100 ms lasted until the node was suspected. A `shmat` asks the other sharers' nodes for ends that they have yet to report, but it waited for no suspect. So it ran, and the end came after it.

@@ -1,5 +1,7 @@
 # A try-lock never returned while others' time-outs went off
 
+Inquiries [have been deleted](../decisions/three-hops.md). A set waits only for suspected nodes, a fork waits to be counted, and a segment asks only for a recount.
+
 **Found by** the model tester `t-core`, as a regression from [crash-undo-order](crash-undo-order.md). Beside 200 processes in a loop of short
 `semtimedop` calls, GETVAL or a try-lock took as long as they went on.
 

@@ -1,5 +1,7 @@
 # Two ends on two nodes can be applied in the wrong order
 
+Inquiries [have been deleted](../decisions/three-hops.md). A set waits only for suspected nodes, a fork waits to be counted, and a segment asks only for a recount.
+
 **Fixed** by [holding each exit](../decisions/held-exits.md) until its undo is committed. The claim below that a SIGKILL cannot be held was wrong. The test is now in `tests/clients/test_exits.py`, and passes.
 
 **Still open: fork-sets-last-pid-late.** An end beside another node's `shmdt` is in order now, but one beside a `fork` is not. The fork's count becomes [overdue](../decisions/overdue-ends.md) during a cut, and the fork returns.

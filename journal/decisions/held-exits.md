@@ -45,14 +45,14 @@ A release waits for ever for a pinned page, and a driver's pin ends only when it
 A process that maps the segment is now let go after 2 s, once every other save is confirmed, if it has a device open or the page has only a plain reference, as from a pipe. Disk transfers end by themselves, so they are still awaited.
 
 Only the process goes. Its undo and detaches stay behind the save, as does the return of `keyspan run`, so no System V call announces the page.
-Meanwhile the node answers no home's [inquiry](ordering-ends.md). So a parent that reaps the pin's owner and then asks for a value or `shm_nattch` gets Linux's answer.
+Its sets are [told first](three-hops.md), and its key space's recounts wait. So a parent that reaps the pin's owner and then asks for a value or `shm_nattch` gets Linux's answer.
 
 | Way | Result |
 |---|---|
 | Wait for ever | Built first. The pin's owner never ended. |
 | After 2 s, skip the save and go on as usual | Built next. With the pin kept from outside, another node saw the lock free and `shm_nattch` at 0 while the page was unsaved. |
 | Let the process go, and keep its undo and detaches | Chosen. |
-| Also withhold answers for as long as the pin lasts | Not built. It would make every call exact, but a question names a shard and no key space, so one job's pin would stop other jobs' calls. Answers resume once the pin has outlasted the process by 2 s. |
+| Also withhold answers for as long as the pin lasts | Added later. At first a question named no key space, so one job's pin would have stopped other jobs' calls, and answers resumed after 2 s. |
 
 The first two versions of the test pinned nothing, because the pipe got a copy both through libc's own `vmsplice` and through an inline call in a loaded library. It now lends the page from outside Keyspan.
 
@@ -71,9 +71,8 @@ A child with a segment asks for a slot as it starts, to get its word. So does a 
 
 ## What is left
 - **end-passes-pinned-page.** A process that was let go shows its end by `waitpid` or a closed file before the page is saved. For its own pin no order can avoid that, since the save needs those files closed. For another's pin it could, if the kernel named the owner.
-- By our reading, a process is not let go if it no longer maps the segment. So one that keeps both its pin and an adjustment through `exec` waits in its exit for ever. That was not tested.
-- **bare-exit-holds-others.** A process with no word waits at the gate. That is a static one that has made no call since its `fork` or `exec`, one whose calling threads have all ended,
+- **bare-exit-holds-others.** A process with no word waits at the gate. That is a static one that has made no call since its `exec`, or since a `fork` that was not glibc's, one whose calling threads have all ended,
   and one that has called `mlockall`, has its own seccomp filter, or has a robust list that is not glibc's.
 - In the probes, Linux 6.12 and earlier dropped the record of a last thread that was killed just as it began to exit by itself. If no other thread has a word, that end is not held, and the agent hears of it from the pidfd.
-- An `exec` from a thread with no word is not held. The homes' [inquiries](ordering-ends.md) still cover it.
+- An `exec` from a thread with no word is not held. The home's [recount](three-hops.md#mappings) covers it, but for `shm_lpid`.
 - A child in a pid namespace of its own is never identified. Its exit waits for its saves and detaches, but the detaches do not wait for the saves.

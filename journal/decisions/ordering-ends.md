@@ -1,5 +1,7 @@
 # Ordering deaths and stops against calls
 
+The inquiries below [have been deleted](three-hops.md), but for the recount of a segment's mappings.
+
 ## Problem
 [seeing-a-process-end.md](seeing-a-process-end.md) left three silent differences. News of an exit could reach another
 node by a socket before the undo reached the home. A sleeper stopped from outside stayed counted. And a sleeper that was

@@ -257,6 +257,19 @@ def test_an_end_after_a_change_on_a_slow_node_sets_the_last_pid(world, change):
     assert world.observer(f"last_pid({id})") == leaver.pid
 
 
+LATE_PID = pytest.mark.xfail(raises=AssertionError, reason="known issue: inexact-statistics")
+
+
+@pytest.mark.parametrize("field", ["nattch", pytest.param("last_pid", marks=LATE_PID)])
+def test_an_exec_that_is_not_held_goes_before_a_later_attach(world, field):
+    id = world.segment()
+    assert world.victim(f"shmat({id}), libc.mlockall(1)") == (0, 0)
+    with world.slow(seconds=0.5):
+        assert world.victim(ENDS["exec"]) == "ended"
+        seen = world.observer(f"shmat({id}), {field}({id})")
+    assert seen == (0, 1 if field == "nattch" else world.observer.pid)
+
+
 def test_a_program_cannot_turn_off_the_accounting_that_holds_exits(world):
     assert world.victim("outcome(libc.acct(None))") == "EPERM"
 

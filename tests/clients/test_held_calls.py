@@ -123,6 +123,24 @@ def test_an_alarmed_call_leaves_what_is_posted_later_in_a_cut(world, kind, aslee
 
 
 @on_a_cluster
+@pytest.mark.parametrize("kind", ["message", "value"])
+def test_an_alarmed_call_leaves_what_is_posted_later_while_its_agent_is_stalled(world, kind):
+    take, give, left = taking(world, kind)
+    world.victim(f"leave_on({int(signal.SIGALRM)})")
+    world.machines.drill("pause", VICTIM)
+    try:
+        world.victim.begin(take)
+        world.victim.await_call()
+        world.victim.signal(signal.SIGALRM)
+        await_hold(world.victim)
+        assert world.observer(give) == 0
+    finally:
+        world.machines.drill("resume", VICTIM)
+    assert world.victim.result() == "ended"
+    assert world.observer(left) == 0
+
+
+@on_a_cluster
 def test_a_kill_returns_only_once_its_targets_call_is_settled(world):
     id, killer = world.set(0), world.spawn(VICTIM)
     try:

@@ -21,7 +21,7 @@ def start(cluster, node, mode):
 
 
 def prepare(cluster, node, mode):
-    """Attaches now, since shmat waits for a sharer that is cut off. The result runs the mode, and gives its output."""
+    """Attaches now, before any cut. The result runs the mode, and gives its output."""
     program = cluster.start(node, [PROGRAM, mode, "on-cue"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     assert program.stdout.readline() == "attached\n"
 
