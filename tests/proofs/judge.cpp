@@ -4,6 +4,7 @@
 //   JUDGE_EVERY=N  also proves at one in N of the other first writes
 //   JUDGE_TRACE=1  prints each proof, and where in its file the code ended it
 
+#include <cpuid.h>
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/sem.h>
@@ -16,6 +17,7 @@
 #include <algorithm>
 #include <csignal>
 #include <cstdio>
+#include <cstring>
 #include <fstream>
 #include <mutex>
 #include <random>
@@ -41,6 +43,16 @@ ThreadStart start_of(const ucontext_t& context) {
   for (const int name : {REG_RAX, REG_RCX, REG_RDX, REG_RBX, REG_RSP, REG_RBP, REG_RSI, REG_RDI, REG_R8,
                          REG_R9, REG_R10, REG_R11, REG_R12, REG_R13, REG_R14, REG_R15})
     start.general[number++] = saved[name];
+  start.known_vectors = UINT16_MAX;
+  std::memcpy(&start.vectors, context.uc_mcontext.fpregs->_xmm, sizeof(start.vectors) / 2);
+  const auto* area = reinterpret_cast<const uint8_t*>(context.uc_mcontext.fpregs);
+  constexpr unsigned kHeaderAt = 512, kHighVectors = 7;
+  if (unsigned size = 0, offset = 0, unused = 0;
+      __builtin_cpu_supports("avx512f") && (area[kHeaderAt] >> kHighVectors & 1) != 0) {
+    __get_cpuid_count(0xd, kHighVectors, &size, &offset, &unused, &unused);
+    for (size_t i = 0; i < 16; ++i) std::memcpy(&start.vectors[16 + i], area + offset + 64 * i, 16);
+    start.known_vectors = UINT32_MAX;
+  }
   const auto handler_of = [](int signal) {
     struct sigaction action{};
     sigaction(signal, nullptr, &action);
@@ -118,7 +130,7 @@ class Judge final : public Process {
   }
 
   void prove(const ThreadStart& start, uint64_t address, bool waits) {
-    const std::optional<uint64_t> budget = waits ? pace_.on_miss(start.rip, address) : 30'000;
+    const std::optional<uint64_t> budget = waits ? pace_.on_miss(start.rip, address, true) : 30'000;
     if (!budget) return;
     const Proof proof = ahead_.prove(*this, start, address, *budget);
     uint64_t fresh = 0;

@@ -1,4 +1,7 @@
-"""Random C programs of 25 functions each. Indexes are scaled to pages, so that one lap too many is one wrong page."""
+"""Random C programs of FUNCTIONS functions each. Indexes are scaled to pages, so that one lap too many is one wrong page.
+Each function runs four times, with an input or two changed, so that kept proofs are judged too."""
+
+FUNCTIONS = 10
 
 
 def program(r):
@@ -43,12 +46,14 @@ def program(r):
     text = """#include <math.h>\n#include <stdlib.h>\n#include <string.h>\n#include <sys/sem.h>\n#include <sys/shm.h>
 int g[8], t[80], *in, *rows[80]; float fl[4] = {0, 1.5, -2, NAN};
 __attribute__((noinline)) void poke(int* at, int* count) { *at = 7; ++*count; }\n"""
-    for f in range(25):
+    for f in range(FUNCTIONS):
         text += f"""__attribute__((noinline)) void f{f}(int* p, int n, int m) {{ int x=1,y=n,w[80]; long z=-4; unsigned u=3; unsigned char c=250;
 memcpy(w,t,sizeof w); *(volatile int*)p=0; {block([], 3, f)}{block([], 3, f)} p[((x+y+z+u+c+g[1])&2047)*1024]=9; }}\n"""
     text += """int main(void) { int id = shmget(0, 10240 << 12, 0600), *p = shmat(id, 0, 0); shmctl(id, IPC_RMID, 0); in = p; p += 4096 * 1024;
 for (int i = 0; i < 1024; i++) in[i] = rand();"""
-    for f in range(25):
-        text += f"""for (int i = 0; i < 80; i++) g[i % 8] = rand() % 60, t[i] = rand() % 99, rows[i] = p + (i + (i > {r.randrange(99)}) * 9) * 2048;
-semop(-1, 0, 0); f{f}(p, 1 + rand() % 63, 1 + rand() % 63);\n"""
+    for f in range(FUNCTIONS):
+        text += f"""for (int round = 0; round < 4; round++) {{ srand({f + 2});
+for (int i = 0; i < 80; i++) g[i % 8] = rand() % 60, t[i] = rand() % 99, rows[i] = p + (i + (i > {r.randrange(99)}) * 9) * 2048;
+g[{r.randrange(8)}] = 9 + round, {r.choice([f'g[{r.randrange(8)}]', f't[{r.randrange(64)}]'])} /= 1 + round / 3;
+semop(-1, 0, 0); f{f}(p, 1 + rand() % 63 / (1 + round / {r.choice([3, 9])}), 1 + rand() % 63); }}\n"""
     return text + "semop(-1, 0, 0); }"

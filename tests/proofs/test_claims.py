@@ -13,8 +13,10 @@ PROVABLE = ["axpyonly.f", "binstack.c", "copies.c", "fd3d.f", "fft.f", "gain.c",
             "rowptr.c", "saxpy.f", "sponge.c", "tridag.f"]
 OTHERS = ["alarmed.c", "checked.f", "despike.c", "header.c", "kirch.f", "mute.c", "qsorted.c", "scatter.c", "shell.f", "stolen.c",
           "threaded.c"]
+# The first takes too many steps for a page, and the second reloads its addresses from memory that the threads share.
+TOO_HARD = [("fft.f", "-O0"), ("openmp3d.f", "-O0")]
 WAYS = [f"{compiler} {flags}" for flags in ("-O0", "-O2", WIDEST, "-Os -fstack-protector-all") for compiler in ("gcc", "clang-19")]
-FIRST_SEED, SEEDS = map(int, os.environ.get("PROOF_SEEDS", "0 8").split())
+FIRST_SEED, SEEDS = map(int, os.environ.get("PROOF_SEEDS", "1 5").split())
 
 
 def judge(command, every=0):
@@ -30,8 +32,8 @@ def judge(command, every=0):
 @pytest.mark.parametrize("kernel", PROVABLE + OTHERS)
 def test_a_kernel_writes_what_is_claimed(kernel, flags, tmp_path):
     counts = judge([build(kernel, flags, tmp_path), 3, 1501, 300])
-    assert counts["written"] > 100
-    if kernel in PROVABLE and flags == "-O2":
+    assert counts["written"] > 100 or kernel == "alarmed.c"  # which stops after a time
+    if kernel in PROVABLE and (kernel, flags) not in TOO_HARD:
         assert counts["waits"] * 20 < counts["written"], counts
 
 

@@ -17,7 +17,7 @@ def cluster():
 @pytest.mark.parametrize("kernel,flags", [
     ("sponge.c", "-O2"), ("fd3d.f", "-O2"), ("gain.c", "-O2"), ("handled.c", "-O0"), ("copies.c", "-O2"), ("freadin.c", "-O2"),
     ("record.f", "-O2"), ("openmp.c", "-O3"), ("openmp3d.f", "-O2"),
-    ("sponge.c", "-O2 -static"), ("fd3d.f", "-O2 -static"), ("gain.c", "-O2 -static"), ("copies.c", "-O2 -static"),
+    ("sponge.c", "-O3 -mtune=znver3"), ("sponge.c", "-O2 -static"), ("fd3d.f", "-O2 -static"), ("gain.c", "-O2 -static"), ("copies.c", "-O2 -static"),
     ("record.f", "-O2 -static"),
 ])
 def test_a_sweep_waits_for_few_of_its_pages(cluster, kernel, flags, tmp_path):
@@ -30,3 +30,8 @@ def test_a_sweep_waits_for_few_of_its_pages(cluster, kernel, flags, tmp_path):
     assert misses() - before < STEPS * PAGES / 8
     with BareKernel() as bare:
         assert checksum == bare.run(0, command).stdout.split()[-1]
+
+
+def test_an_unproven_page_costs_one_sleep(cluster, tmp_path):
+    sleeps = int(cluster.run(0, [build("despike.c", "-O2", tmp_path), STEPS, 1501, 700, 0]).stdout.split()[-2])
+    assert sleeps < 2 * STEPS * PAGES

@@ -1,5 +1,6 @@
 /* driver [STEPS [N1 [N2 [WARM]]]]: fills a segment, then calls the kernel and makes a semop, WARM + STEPS
- * times. Prints the milliseconds of a step's kernel and of its semop, and a checksum. */
+ * times. Prints the milliseconds of a step's kernel and of its semop, how often it slept, and a checksum. */
+#include <sys/resource.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
 #include <time.h>
@@ -46,6 +47,8 @@ int main(int argc, char** argv) {
   }
   const double took = now() - began;
   for (long i = 0; i < 3 * n; i++) sum = sum * 31 + ((unsigned*)a)[i];
-  printf("%.3f %.3f %08x\n", inside / steps, (took - inside) / steps, sum);
+  struct rusage used;
+  getrusage(RUSAGE_SELF, &used);
+  printf("%.3f %.3f %ld %08x\n", inside / steps, (took - inside) / steps, used.ru_nvcsw, sum);
   return semctl(set, 0, IPC_RMID);
 }

@@ -18,6 +18,7 @@ class RemoteExecutor {
 
   // Whether a remote execution begins. If not, `fault` says whether one may once the shard has been asked.
   bool divert(Fault& fault);
+  bool is_pinned(const Fault& fault) const { return pinned_.contains({fault.segment, fault.page}); }
 
   // The shard will not send these pages. The faults that may execute remotely do so.
   void on_pinned(Holding& holding, const PageSet& pages, const Moment& moment);

@@ -82,6 +82,8 @@ Runner::Flow Runner::fork(State& x, Op& op) {
 void Runner::merge(State& x, const State& y) {
   for (int i = 0; i < 16; ++i) {
     if (x.general[i] != y.general[i]) x.general[i] = either(x.general[i], y.general[i]);
+  }
+  for (int i = 0; i < kVectors; ++i) {
     if ((x.known_vectors >> i & 1) != 0 && ((y.known_vectors >> i & 1) == 0 || x.vectors[i] != y.vectors[i]))
       x.known_vectors &= ~(1U << i);
   }

@@ -29,13 +29,18 @@ struct KeptProof {
 // The inputs that differ now. Empty if some of them cannot be ignored.
 std::optional<Ignored> changes_since(const KeptProof& kept, View& view, const ThreadStart& start) {
   if (start.fs_base != kept.start.fs_base || start.handlers != kept.start.handlers ||
-      start.general[kRsp] != kept.start.general[kRsp] || (start.flags & kDirectionFlag) != 0 ||
+      start.crash_handler != kept.start.crash_handler || start.general[kRsp] != kept.start.general[kRsp] ||
+      (start.flags & kDirectionFlag) != 0 ||
       std::ranges::any_of(kept.evidence.regions,
                           [&](const Region& old) { return view.region(old.start) != old; }))
     return std::nullopt;
   Ignored changes{.flags = !kept.ignored.flags && start.flags != kept.start.flags};
   for (unsigned i = 0; i < start.general.size(); ++i) {
     if (start.general[i] != kept.start.general[i]) changes.registers |= 1U << i & ~kept.ignored.registers;
+  }
+  for (int i = 0; i < kVectors; ++i) {
+    if (start.vectors[i] != kept.start.vectors[i] || (start.known_vectors >> i & 1) == 0)
+      changes.vectors |= 1U << i & kept.start.known_vectors & ~kept.ignored.vectors;
   }
   std::array<char, kPageSize> now;
   for (const auto& [address, bytes] : kept.evidence.memory) {
@@ -114,6 +119,7 @@ Proof LookAhead::prove(Process& process, const ThreadStart& start, uint64_t addr
     const KeptProof& last = old->second;
     if (last.widenings == kMostWidenings) return proof;
     changes->registers |= last.ignored.registers;
+    changes->vectors |= last.ignored.vectors;
     changes->flags |= last.ignored.flags;
     changes->memory.insert(changes->memory.end(), last.ignored.memory.begin(), last.ignored.memory.end());
     KeptProof wider = parts_->run(process, start, *changes, budget);

@@ -38,8 +38,8 @@ void Runner::on_lap(State& state, std::vector<std::unique_ptr<Lap>>& laps) {
 
 template <class Visit>
 void Runner::pair_up(State& state, const State& other, Visit visit) {
-  for (int i = 0; i < 16; ++i) {
-    visit(state.general[i], other.general[i]);
+  for (int i = 0; i < 16; ++i) visit(state.general[i], other.general[i]);
+  for (int i = 0; i < kVectors; ++i) {
     for (int lane = 0; lane < 2 && (state.known_vectors >> i & 1) != 0; ++lane)
       visit(state.vectors[i][lane], (other.known_vectors >> i & 1) != 0 ? other.vectors[i][lane] : kUnknown);
   }

@@ -17,7 +17,7 @@ Arg arg_of(const ZydisDecodedOperand& operand) {
     const bool high = name >= ZYDIS_REGISTER_AH && name <= ZYDIS_REGISTER_BH;
     return {high ? Arg::High : Arg::General, static_cast<uint8_t>(whole - ZYDIS_REGISTER_RAX), size};
   }
-  if (whole >= ZYDIS_REGISTER_ZMM0 && whole <= ZYDIS_REGISTER_ZMM15)
+  if (whole >= ZYDIS_REGISTER_ZMM0 && whole <= ZYDIS_REGISTER_ZMM31)
     return {Arg::Vector, static_cast<uint8_t>(whole - ZYDIS_REGISTER_ZMM0), size};
   return {Arg::Else};
 }
@@ -59,7 +59,7 @@ Op decode_op(std::string_view bytes, uint64_t rip) {
     const Arg arg = arg_of(operand);
     const bool written = (operand.actions & ZYDIS_OPERAND_ACTION_MASK_WRITE) != 0;
     const bool hidden = operand.visibility == ZYDIS_OPERAND_VISIBILITY_HIDDEN;
-    if (!hidden && count < 4) args[count++] = arg;
+    if (!hidden && operand.encoding != ZYDIS_OPERAND_ENCODING_MASK && count < 4) args[count++] = arg;
     if (written && (arg.type == Arg::General || arg.type == Arg::High))
       op.generals_written |= 1U << arg.number;
     if (written && arg.type == Arg::Vector) op.vectors_written |= 1U << arg.number;
@@ -111,8 +111,11 @@ Op decode_op(std::string_view bytes, uint64_t rip) {
   }
   const bool same =
       op.left.type == Arg::General && op.right.type == Arg::General && op.left.number == op.right.number;
-  const bool plain = head.encoding != ZYDIS_INSTRUCTION_ENCODING_EVEX && op.to.type != Arg::Else &&
-                     op.left.type != Arg::Else && op.right.type != Arg::Else;
+  const bool is_like_vex =
+      !masked && head.raw.evex.b == 0 &&
+      (op.to.type == Arg::Vector || op.left.type == Arg::Vector || op.right.type == Arg::Vector);
+  const bool plain = (head.encoding != ZYDIS_INSTRUCTION_ENCODING_EVEX || is_like_vex) &&
+                     op.to.type != Arg::Else && op.left.type != Arg::Else && op.right.type != Arg::Else;
   const bool wide = head.operand_width == 64;
   const bool repeated = category == ZYDIS_CATEGORY_STRINGOP && (head.attributes & ZYDIS_ATTRIB_HAS_REP) != 0;
   if (repeated && (head.opcode | 1) == 0xab) return op.bytes = head.operand_width / 8, is(Do::RepStore);
@@ -157,6 +160,7 @@ Op decode_op(std::string_view bytes, uint64_t rip) {
     M(LEAVE): return is(wide ? Do::Leave : Do::Refuse);
     M(MOVD): M(MOVQ): M(VMOVD): M(VMOVQ): return is(Do::LaneMove);
     M(MOVDQA): M(MOVDQU): M(MOVAPS): M(MOVUPS): M(VMOVDQA): M(VMOVDQU): M(VMOVAPS): M(VMOVUPS):
+    M(VMOVDQA32): M(VMOVDQA64): M(VMOVDQU32): M(VMOVDQU64):
       if (op.to.size == 16) return is(Do::VectorMove);
       break;
     M(PUNPCKLQDQ): M(VPUNPCKLQDQ): M(MOVHPS): M(VMOVHPS): M(MOVLHPS): M(VMOVLHPS):

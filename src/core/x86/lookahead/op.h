@@ -44,7 +44,7 @@ struct Op {
   bool loads = false, stores = false, surely_stores = false, sets_flags = false;
   uint8_t bytes = 0;  // of its memory operand
   uint16_t generals_written = 0;
-  uint16_t vectors_written = 0;
+  uint32_t vectors_written = 0;
   int64_t displacement = 0;
   int64_t immediate = 0;  // or where a jump leads
   uint64_t rip = 0;

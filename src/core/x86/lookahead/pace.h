@@ -13,16 +13,14 @@ namespace keyspan::x86::ahead {
 class Pace {
  public:
   // The budget for a proof at this miss, if it is to have one.
-  std::optional<uint64_t> on_miss(uint64_t rip, uint64_t address);
+  std::optional<uint64_t> on_miss(uint64_t rip, uint64_t address, bool writes);
 
   // The proof spared the thread `saved` more misses.
   void on_proof(uint64_t rip, const Proof& proof, uint64_t saved);
 
  private:
-  static constexpr uint64_t kFirstBudget = 60'000;
-
   struct Site {
-    uint64_t budget = kFirstBudget;
+    uint64_t budget = 0;
     uint64_t rest = 0;  // misses to let pass
     unsigned failures = 0;
   };

@@ -45,6 +45,7 @@ class Process {
   virtual bool read_page(uint64_t address, char* out) = 0;
 };
 
+inline constexpr int kVectors = 32;
 inline constexpr uint64_t kDirectionFlag = 0x400;
 
 struct ThreadStart {
@@ -52,17 +53,20 @@ struct ThreadStart {
   uint64_t flags = 0;
   uint64_t rip = 0;
   uint64_t fs_base = 0;
-  std::vector<uint64_t> handlers;  // of signals, but for the next
-  uint64_t crash_handler = 0;      // probably ends the process, so it need not be understood in full
+  uint32_t known_vectors = 0;
+  std::array<std::array<uint64_t, 2>, kVectors> vectors{};  // compilers spill integers to them
+  std::vector<uint64_t> handlers;                           // of signals, but for the next
+  uint64_t crash_handler = 0;  // probably ends the process, so it need not be understood in full
 };
 
 // Inputs that a proof takes as unknown, so that it holds whatever they are.
 struct Ignored {
   uint16_t registers = 0;
+  uint32_t vectors = 0;
   bool flags = false;
   std::vector<Span> memory;
 
-  bool empty() const { return registers == 0 && !flags && memory.empty(); }
+  bool empty() const { return registers == 0 && vectors == 0 && !flags && memory.empty(); }
 };
 
 // What ended a proof.
@@ -76,7 +80,8 @@ enum class Stop : uint8_t {
   UnknownTarget,  // of a jump
   Instruction,
   Budget,
-  Far,  // enough pages are proven
+  Far,   // enough pages are proven
+  Idle,  // it has long found no more
   Endless,
 };
 

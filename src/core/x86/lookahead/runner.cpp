@@ -7,6 +7,13 @@ namespace keyspan::x86::ahead {
 namespace {
 
 constexpr uint64_t kMostSteps = 1'500'000;  // whatever it earns
+
+// Giving up costs at most one more miss. So a proof that has found this many pages goes on without another
+// only for about the time of two misses, or for long enough to try the next loop of a nest.
+constexpr uint64_t kPagesToBeContent = 16;
+constexpr uint64_t kIdleSteps = 6000;
+constexpr uint64_t kGrowthOfANest = 5;
+
 constexpr uint64_t kRedZone = 128;
 
 }  // namespace
@@ -21,18 +28,24 @@ Proof Runner::prove(const ThreadStart& start, const Ignored& ignored) {
   State state;
   for (int i = 0; i < 16; ++i)
     state.general[i] = (ignored.registers >> i & 1) != 0 ? kUnknown : Value{start.general[i]};
+  for (int i = 0; i < kVectors; ++i) {
+    if (((start.known_vectors & ~ignored.vectors) >> i & 1) != 0)
+      set_lanes(state, i, {Value{start.vectors[i][0]}, Value{start.vectors[i][1]}});
+  }
   if (!ignored.flags) state.flags = {.from = Flags::Bits, .a = {start.flags}};
   if (start.general[kRsp] > stack_.start + kRedZone)
     put(state, stack_.start, start.general[kRsp] - kRedZone, kUnknown);
   for (const Span span : ignored.memory) put(state, span.start, span.end, kUnknown);
   state.at.op = view_.op_at(start.rip);
   run(state, [](const State&) { return false; });
+  if (why_ == Stop::Budget && steps_ > idle_at_) why_ = Stop::Idle;
   publish();
   return {written_.spans(), read_.spans(), why_, why_rip_, steps_ + view_.cost()};
 }
 
 bool Runner::is_spent() const {
-  return steps_ + view_.cost() > std::min(budget_ + reward_ * written_.count, kMostSteps);
+  return steps_ > idle_at_ ||
+         steps_ + view_.cost() > std::min(budget_ + reward_ * written_.count, kMostSteps);
 }
 
 Runner::Flow Runner::stop(Stop why) {
@@ -54,6 +67,7 @@ bool Runner::run(State& state, absl::FunctionRef<bool(const State&)> done) {
 }
 
 void Runner::publish() {
+  const uint64_t before = written_.count;
   for (auto [list, pages] : {std::pair(&writes_, &written_), {&reads_, &read_}}) {
     for (const Touch& touch : list->all) {
       const Region where = view_.region(touch.start);
@@ -69,6 +83,8 @@ void Runner::publish() {
     }
     list->all.clear();
   }
+  if (written_.count > before && written_.count >= kPagesToBeContent)
+    idle_at_ = kGrowthOfANest * steps_ + kIdleSteps;
   if (written_.count >= kMostPages) stop(Stop::Far);
 }
 

@@ -161,6 +161,7 @@ class Runner {
   std::vector<Span> flags_of_handlers_;
 
   uint64_t steps_ = 0, deadline_ = UINT64_MAX, rip_ = 0, why_rip_ = 0;
+  uint64_t idle_at_ = UINT64_MAX;
   bool failed_ = false, scouting_ = false, in_vector_op_ = false, has_written_ = false;
   Stop why_ = Stop::Instruction;
   struct {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "x86/lookahead/op.h"
+#include "x86/lookahead/process.h"
 #include "x86/lookahead/value.h"
 
 namespace keyspan::x86::ahead {
@@ -39,11 +40,11 @@ using Lanes = std::array<Value, 2>;
 struct State {
   Place at;
   int calls = 0;
-  uint16_t known_vectors = 0;
+  uint32_t known_vectors = 0;
   Flags flags;
   std::array<Value, 16> general;
   std::vector<Cell> cells;  // in order, and apart
-  std::array<Lanes, 16> vectors;
+  std::array<Lanes, kVectors> vectors;
 };
 
 auto first_after(auto& cells, uint64_t address) {

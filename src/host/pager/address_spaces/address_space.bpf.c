@@ -64,7 +64,17 @@ struct files_struct {
 struct pt_regs {
   unsigned long ax, cx, dx, bx, sp, bp, si, di, r8, r9, r10, r11, r12, r13, r14, r15, flags, ip, orig_ax;
 };
+union fpregs_state {
+  __u8 __padding[4096];
+};
+struct fpstate {
+  union fpregs_state regs;
+};
+struct fpu {
+  struct fpstate* fpstate;
+};
 struct thread_struct {
+  struct fpu fpu;  // from Linux 6.16 on, it follows the task_struct
   unsigned long fsbase;
 };
 struct k_sigaction {};  // starts with its handler
@@ -75,6 +85,7 @@ struct task_struct {
   struct thread_struct thread;
   struct sighand_struct* sighand;
   unsigned __state;
+  int on_cpu;
   unsigned long nvcsw;
   struct mm_struct* mm;
   struct files_struct* files;
@@ -178,12 +189,38 @@ static __always_inline __u64 bytes_to_read(const struct task_struct* task, const
   return size - position < wanted ? size - position : wanted;
 }
 
+// They are in memory, as XSAVE lays them out, once the thread has left its processor.
+static __always_inline void read_vectors(struct task_struct* task) {
+  enum { kVectorsAt = 160, kHeaderAt = 512, kPartsAt = 576, kLowPart = 1, kHighPart = 7, kCompact = 63 };
+  const struct fpu* unit = bpf_core_field_exists(task->thread.fpu)
+                               ? &task->thread.fpu
+                               : (const void*)task + bpf_core_type_size(struct task_struct);
+  const int has_left = BPF_CORE_READ_BITFIELD_PROBED(task, on_cpu) == 0;
+  const char* area = (const char*)BPF_CORE_READ(unit, fpstate) + bpf_core_field_offset(struct fpstate, regs);
+  struct {
+    __u64 saved, present;
+  } parts = {};
+  bpf_probe_read_kernel(&parts, sizeof(parts), area + kHeaderAt);
+  call.thread.known_vectors = 0;
+  if (!has_left) return;
+  if ((parts.saved >> kLowPart & 1) != 0 &&
+      bpf_probe_read_kernel(call.thread.vectors, 256, area + kVectorsAt) == 0)
+    call.thread.known_vectors = 0xffff;
+  if ((parts.saved >> kHighPart & parts.present >> kCompact & 1) == 0) return;
+  const char* high = area + kPartsAt + (parts.present >> 2 & 1) * 256 + (parts.present >> 6 & 1) * 512;
+  for (int part = 3; part <= 5; ++part) high += (parts.present >> part & 1) * 64;
+  long error = 0;
+  for (int i = 0; i < 16; ++i) error |= bpf_probe_read_kernel(call.thread.vectors[16 + i], 16, high + 64 * i);
+  if (error == 0) call.thread.known_vectors |= 0xffff0000;
+}
+
 static __always_inline void read_the_rest(struct task_struct* task, const struct pt_regs* saved) {
   const char* actions =
       (const char*)BPF_CORE_READ(task, sighand) + bpf_core_field_offset(struct sighand_struct, action);
   for (int i = 0; i < 64; ++i)
     bpf_probe_read_kernel(&call.thread.handlers[i], sizeof(__u64),
                           actions + i * bpf_core_type_size(struct k_sigaction));
+  read_vectors(task);
   const __u64 length = bytes_to_read(task, saved);
   call.thread.read_start = saved->si;
   call.thread.read_end = saved->si + length;

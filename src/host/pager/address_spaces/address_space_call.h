@@ -46,6 +46,8 @@ struct SleepingThread {
   __u64 handlers[64];  // of each signal
   __u64 read_start;    // what its system call is bound to fill from a file, in the mapping of its fault
   __u64 read_end;
+  __u64 vectors[32][2];  // their low 16 bytes
+  __u32 known_vectors;
 };
 
 struct AddressSpaceCall {

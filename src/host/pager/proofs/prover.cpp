@@ -1,6 +1,7 @@
 #include "pager/proofs/prover.h"
 
 #include <csignal>
+#include <cstring>
 
 #include "pager/proofs/live_process.h"
 
@@ -19,6 +20,8 @@ x86::ahead::ThreadStart start_of(const SleepingThread& thread) {
   const auto is_function = [](uint64_t handler) { return handler > reinterpret_cast<uint64_t>(SIG_IGN); };
   x86::ahead::ThreadStart start{.flags = thread.flags, .rip = thread.rip, .fs_base = thread.fs_base};
   std::ranges::copy(thread.general, start.general.begin());
+  start.known_vectors = thread.known_vectors;
+  std::memcpy(&start.vectors, thread.vectors, sizeof(start.vectors));
   if (is_function(thread.handlers[SIGSEGV - 1])) start.crash_handler = thread.handlers[SIGSEGV - 1];
   for (const uint64_t handler : thread.handlers) {
     if (is_function(handler) && handler != start.crash_handler) start.handlers.push_back(handler);
@@ -55,10 +58,14 @@ void Prover::prove(const pages::Fault& fault, Space& space, pid_t host, uid_t us
   if (thread.last_miss == Time() || thread.space != space.id()) thread = {space.id(), ThreadRegisters(host)};
   thread.last_miss = wiring_.now();
 
+  std::optional<uint64_t> budget;
+  if (const std::optional<SleepingThread> outside_calls = thread.registers.read()) {
+    budget = thread.pace.on_miss(outside_calls->rip, address, fault.access == pages::Access::Write);
+    if (!budget) return done_(fault, Prospect());
+  }
   const std::optional<SleepingThread> start = thread.registers.read_fully(address);
   if (!start) return done_(fault, Prospect());
   if (start->in_call != 0) return done_(fault, rest_of_read(*start, space, address));
-  const std::optional<uint64_t> budget = thread.pace.on_miss(start->rip, address);
   const bool is_stalled =
       std::ranges::any_of(jobs_, [&](const auto& job) { return job->fault.thread == fault.thread; });
   if (!budget || is_stalled || std::ranges::count(jobs_, user, &Job::user) >= kMostJobsOfAUser)

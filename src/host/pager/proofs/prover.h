@@ -12,7 +12,7 @@
 
 namespace keyspan::pager {
 
-// Finds out, off the loop, which pages a thread that waits to write is bound to write next. The thread must
+// Finds out, off the loop, which pages a thread that waits for a page is bound to write next. The thread must
 // sleep until that is done, so its fault goes to the cache only afterwards.
 class Prover {
  public:
