@@ -43,7 +43,7 @@ void rank_main(void) {
       if (job_now() - began > longest) longest = job_now() - began;
     }
     job_figure("updates", header[0]);
-    job_figure("longest_update", longest);
+    job_figure("longest_update_ms", 1e3 * longest);
   }
   job_end(samples);
 

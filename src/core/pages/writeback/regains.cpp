@@ -30,6 +30,7 @@ unsigned Regains::on_opened(const Fault& fault, const ExtentId& extent, const Pa
   account.missing -= std::min<uint64_t>(account.missing, (lost & known.regained).count());
   known.opened |= pages;
   known.regained |= lost;
+  add_credit(fault.process, kSaveOfAPage * lost.count() / kLostShare);
   if (first) std::tie(account.began, account.waited) = std::pair(now, Duration());
 
   if (const auto missed = missed_at_.extract(fault.thread)) {

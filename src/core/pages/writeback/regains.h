@@ -9,6 +9,9 @@
 
 namespace keyspan::pages {
 
+// What it costs the agents to save one page of a run.
+inline constexpr Duration kSaveOfAPage = 8us;
+
 // What each process pays for its rights to write strict pages, and how often it must get one again before its
 // own release. Only speed depends on it.
 class Regains {

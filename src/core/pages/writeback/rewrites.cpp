@@ -7,9 +7,11 @@ namespace keyspan::pages {
 namespace {
 
 constexpr uint64_t kFewestPages = 16;
-constexpr Duration kSumsOfAPage = 3us;  // what a round costs the agent at least
+constexpr uint64_t kMostCheapPages = 512;  // that proofs regain in bulk
+constexpr Duration kSumsOfAPage = 3us;     // what a round costs the agent at least
 
-// A spared page buys this part of its cost in waiting. Before any is spared, each is given the smaller part.
+// A spared page buys a wait of its save and this part of its cost. Before any is spared, each is given the
+// smaller part.
 constexpr int kGainShare = 4;
 constexpr int kHopeShare = 32;
 constexpr Duration kLeastHope = 200us;
@@ -35,9 +37,9 @@ bool RewriteWatch::can_await_regains(uint32_t process) {
 bool RewriteWatch::is_worth_waiting_for(uint32_t process) {
   const Regains::Account& account = regains_.of(process);
   const uint64_t pages = saver_.writers().count_writable(process);
+  const bool is_dear = account.page_cost > kGainShare * kSumsOfAPage;
   return KS_BAD_LUCK("pages: a release waits for any rewriter") ||
-         (account.page_cost > kGainShare * kSumsOfAPage &&
-          account.credit >= kLeastCredit + kSumsOfAPage * pages &&
+         ((is_dear || pages <= kMostCheapPages) && account.credit >= kLeastCredit + kSumsOfAPage * pages &&
           (pages >= kFewestPages || can_await_regains(process)));
 }
 
@@ -87,8 +89,9 @@ bool RewriteWatch::look(uint32_t process, Round& round) {
     if (next->second.unchanged.none()) continue;
     const unsigned spared = compare(*holding, next->second, round.thorough, work);
     if (spared != 0) KS_PROBE("pages: a release spares a page that is written again");
-    round.gained += account.page_cost * spared / kGainShare;
-    round.deadline += account.page_cost * spared / kGainShare;
+    const Duration gain = (kSaveOfAPage + account.page_cost / kGainShare) * spared;
+    round.gained += gain;
+    round.deadline += gain;
   }
   const Time now = clock_.now();
   if (std::exchange(round.regained, account.regained) != account.regained && round.awaits_regains)
@@ -100,10 +103,12 @@ bool RewriteWatch::look(uint32_t process, Round& round) {
          std::ranges::all_of(round.parts, [](const auto& entry) { return entry.second.unchanged.none(); });
 }
 
-// Pages that left meanwhile did so under later tickets.
+// Rounds that run together share the blame for the wait. Pages that left meanwhile did so under later
+// tickets.
 void RewriteWatch::end(uint32_t process, const Round& round) {
   if (round.parts.empty()) return;
-  if (round.began != kNever) regains_.on_awaited(process, clock_.now() - round.began, round.gained);
+  if (round.began != kNever)
+    regains_.on_awaited(process, (clock_.now() - round.began) / std::ssize(lines_), round.gained);
   Outbox::Marks marks;
   for (const auto& [extent, part] : round.parts) {
     const Holding* holding = holdings_.find(extent);

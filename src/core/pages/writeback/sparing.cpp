@@ -46,11 +46,10 @@ void Sparing::on_mapped(const Fault& fault, const Holding& holding, const PageSe
     process.restarting = 0;
     process.silences -= std::min(process.silences, 1U);
   }
-  if (is_restart_due(process, regains_.of(id), held) && !writers_.is_silent(id)) restart(id, process);
-  if (process.restarting > 0) {
-    --process.restarting;
-    saver_.flush(holding, fresh);
-  }
+  const bool restarts = is_restart_due(process, regains_.of(id), held) && !writers_.is_silent(id);
+  if (restarts || process.restarting > 0) saver_.flush(holding, fresh);
+  process.restarting -= std::min(process.restarting, 1U);
+  if (restarts) restart(id, process);
 }
 
 // It is due once the lack of a silence has cost more than regaining the `held` pages would.
@@ -81,9 +80,9 @@ void Sparing::restart(uint32_t id, Process& process) {
   const Footprint opened = regains_.opened(id);
   for (const auto& [extent, part] : opened.parts()) {
     const Holding* holding = holdings_.find(extent);
-    const PageSet shared = writers_.mapped_beside(id, extent);
-    if (holding != nullptr && (shared & part.written).any() && process.isolated.insert(extent).second)
-      saver_.let_go(*holding, shared);
+    const PageSet shared = writers_.mapped_beside(id, extent) - process.isolated.in(extent).used;
+    if (holding != nullptr && (shared & part.written).any())
+      process.isolated.add(extent, saver_.let_go(*holding, shared), Access::Read);
   }
 }
 
@@ -128,7 +127,7 @@ void Sparing::end_interval(uint32_t id) {
   for (const uint32_t thread : process->second.threads) sweeps_.on_release(thread);
   process->second.waits_at_look = process->second.regained_at_restart = 0;
   process->second.awaited_at_restart = {};
-  process->second.isolated.clear();
+  process->second.isolated = {};
 }
 
 void Sparing::leave(uint32_t id, SegmentId segment) {

@@ -51,7 +51,7 @@ class Sparing {
     uint64_t waits_at_look = 0;
     uint64_t regained_at_restart = 0;
     Duration awaited_at_restart{};
-    absl::btree_set<ExtentId> isolated;
+    Footprint isolated;  // dropped, to unmap them from others
   };
 
   static bool is_restart_due(Process& process, const Regains::Account& account, uint64_t held);
