@@ -62,6 +62,17 @@ TEST(Sparing, AScatterGetsEachPageOnlyAFewTimes) {
   }
 }
 
+TEST(Sparing, ANeighbourThatKeepsReadingTheHeaderEndsFewSilences) {
+  constexpr PageIndex kPages = 3000;
+  Neighbours node(kPages);
+  node.keep_releasing();
+  for (uint64_t left = 30 * kPages; left > 0; --left) {
+    node.add(1 + node.cluster.below(kPages - 1));
+    if (left % 200 == 0) node.cluster.access(0, node.segment, 0, Access::Read, kNeighbour);
+  }
+  EXPECT_LT(node.misses(), 2 * kPages);
+}
+
 TEST(Sparing, PagesThatAreWrittenAgainStayThoughTheirWriterMakesSystemCalls) {
   constexpr PageIndex kPages = 200;
   Neighbours node(kPages);

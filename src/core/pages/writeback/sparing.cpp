@@ -66,7 +66,8 @@ bool Sparing::is_restart_due(Process& process, const Regains::Account& account, 
 }
 
 // A silence begins only when the process has no page, since a save would end it. Nor can it hold a page that
-// another process may map, and only dropping the page unmaps it.
+// another process may map, and only dropping the page unmaps it. One that the other then faults on is really
+// shared.
 void Sparing::restart(uint32_t id, Process& process) {
   KS_PROBE("pages: a process gives up its pages to begin a silence");
   process.regained_at_restart = regains_.of(id).regained;
@@ -80,7 +81,8 @@ void Sparing::restart(uint32_t id, Process& process) {
   const Footprint opened = regains_.opened(id);
   for (const auto& [extent, part] : opened.parts()) {
     const Holding* holding = holdings_.find(extent);
-    const PageSet shared = writers_.mapped_beside(id, extent) - process.isolated.in(extent).used;
+    const PageSet shared = writers_.mapped_beside(id, extent) -
+                           (process.isolated.in(extent).used & writers_.faulted_beside(id, extent));
     if (holding != nullptr && (shared & part.written).any())
       process.isolated.add(extent, saver_.let_go(*holding, shared), Access::Read);
   }

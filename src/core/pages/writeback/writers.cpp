@@ -29,7 +29,8 @@ void Writers::on_mapped(const Fault& fault, const Holding& holding, const PageSe
     use.sole -= shared;
     if ((use.writable & shared).any() && !KS_PLANTED_BUG("unseen-reader")) reveal(use.process);
   }
-  if (pages != shared) extent.use_of(id).sole |= pages - shared;
+  extent.use_of(id).sole |= pages - shared;
+  extent.use_of(id).faulted |= pages & holding.id.clip({fault.page, 1});
   if (access == Access::Read) return;
 
   // An open page may hold the writes of a process that has gone.
@@ -75,6 +76,7 @@ void Writers::on_return(const Return& returned) {
   extent.common -= returned.dropped;
   for (Use& use : extent.uses) {
     use.sole -= returned.dropped;
+    use.faulted -= returned.dropped;
     const PageSet lost = use.writable & returned.rights;
     if (lost.none()) continue;
     if (!KS_PLANTED_BUG("unseen-save")) reveal(use.process);
@@ -83,7 +85,8 @@ void Writers::on_return(const Return& returned) {
     use.writable -= lost;
     if (use.writable.none()) process.extents.erase(returned.extent);
   }
-  std::erase_if(extent.uses, [](const Use& use) { return (use.sole | use.writable | use.area).none(); });
+  std::erase_if(extent.uses,
+                [](const Use& use) { return (use.sole | use.writable | use.faulted | use.area).none(); });
   if (extent.uses.empty() && extent.common.none()) extents_.erase(found);
 }
 
@@ -184,6 +187,16 @@ PageSet Writers::writable(uint32_t id, const ExtentId& extent) const {
 PageSet Writers::mapped_beside(uint32_t process, const ExtentId& id) const {
   const auto extent = extents_.find(id);
   return extent == extents_.end() ? PageSet() : extent->second.mapped_beside(process);
+}
+
+PageSet Writers::faulted_beside(uint32_t process, const ExtentId& id) const {
+  PageSet pages;
+  if (const auto extent = extents_.find(id); extent != extents_.end()) {
+    for (const Use& use : extent->second.uses) {
+      if (use.process != process) pages |= use.faulted;
+    }
+  }
+  return pages;
 }
 
 }  // namespace keyspan::pages

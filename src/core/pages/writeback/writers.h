@@ -49,8 +49,9 @@ class Writers {
   Footprint writable(uint32_t process) const;
   PageSet writable(uint32_t process, const ExtentId& extent) const;
 
-  // The pages that some other process may map.
+  // The pages that some other process may map, and those on which one has faulted.
   PageSet mapped_beside(uint32_t process, const ExtentId& extent) const;
+  PageSet faulted_beside(uint32_t process, const ExtentId& extent) const;
 
   // Calls visit(process, pages) for each process that can write some of the extent.
   template <class Visit>
@@ -70,7 +71,8 @@ class Writers {
     uint32_t process = 0;
     PageSet sole;  // nobody else maps these
     PageSet writable;
-    PageSet area;  // writable at some time
+    PageSet faulted;  // the others were only mapped along with these
+    PageSet area;     // writable at some time
   };
 
   // A page counts as mapped until the node drops it.
