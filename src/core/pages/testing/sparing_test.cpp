@@ -104,6 +104,16 @@ TEST(Sparing, ASystemCallBringsBackTheUsualTimeForQuietPages) {
   EXPECT_FALSE(node.node.cache.has_unsaved_writes());
 }
 
+TEST(Sparing, AWriterGoesOnAfterItsPagesShardIsLost) {
+  Neighbours node(2 * uint64_t{kExtentPages});
+  node.add(kExtentPages);
+  node.cluster.lose_shard(shard_of(node.cluster.settings, {node.segment, 1}), 2);
+  node.keep_releasing();
+  for (int pass = 0; pass < 20; ++pass) node.sweep(kExtentPages);
+  node.node.cache.check_invariants();
+  EXPECT_LT(node.misses(), 3 * kExtentPages);
+}
+
 TEST(Sparing, AProvenSweepIsSavedAsItGoes) {
   constexpr PageIndex kPages = 2048;
   Neighbours node(kPages);

@@ -235,7 +235,9 @@ Busy Saver::give_back(Holding& holding, const PageSet& save, const PageSet& drop
 
 void Saver::abandon(Holding& holding) {
   holdings_.secure(holding, {}, holding.held, Leaving::Reason::Final);
-  if (const auto work = holdings_.give_up(holding, {}, holding.held).work) work->finish();
+  const Departure departure = holdings_.give_up(holding, {}, holding.held);
+  if (departure.work != nullptr) departure.work->finish();
+  writers_.on_return(departure.returned);
   settle_accounts(holding);
 }
 

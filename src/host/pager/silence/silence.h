@@ -12,7 +12,7 @@ namespace keyspan::pager {
 // Tells whether a process can have told anybody anything, other than through a segment. See
 // pages::Memory::begin_silence.
 //
-// Its hook on the kernel's entry slows every system call of the machine by some tens of nanoseconds, so it is
+// Its hook on the kernel's entry slows every system call of the machine by about 0.1 µs, so it is
 // attached only while it is used.
 class SilenceWatch {
  public:
@@ -28,13 +28,21 @@ class SilenceWatch {
   bool is_attached() const { return static_cast<bool>(hook_); }
 
  private:
+  struct Watched {
+    uint64_t memory = 0;
+    uint64_t skips = 0;
+  };
+
+  uint64_t count_skips() const;
+
   bpf::Object object_;
   int called_ = object_.map("called");
+  int on_call_ = object_.program("on_call");
   int check_isolation_ = object_.program("check_isolation");
   SilenceCall* call_ = object_.map_call<SilenceCall>();
   os::Fd hook_;
   Time used_;
-  absl::flat_hash_map<uint32_t, uint64_t> memories_;  // by process
+  absl::flat_hash_map<uint32_t, Watched> watched_;  // by process
 };
 
 }  // namespace keyspan::pager
