@@ -71,6 +71,7 @@ Earthworm's `startstop` ran `tankplayer` and `sniffwave` on two other nodes, wit
 
 ## Tests
 `tests/spread`. Each habit runs on the bare kernel first, and must print the same with every worker on another node. All ran on local clusters, so no test has met NFS, real Slurm or a second kernel.
+They also passed with 18 busy loops on their 3 cores. A killed runner or warden, a stopped agent and a shutdown were each tried once, and have no test: the workers looked killed, and a surviving parent saw their undo.
 
 ## What is left
 - **Exact shared offsets and input.** The guest's filter would report `read`, `write`, `lseek` and `poll` on those descriptors, and the stand-in would make each call on the real file. Output would then also arrive before `write` returns,
