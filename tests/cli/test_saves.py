@@ -66,7 +66,7 @@ def test_the_creator_chooses(tmp_path, linking, default):
         ]:
             assert result.returncode != 0 and "strict" in result.stderr and "lazy" in result.stderr
         assert lazy_keys(cluster) == ({1, 2, 4, 5} if default == "lazy" else {1, 2})
-        assert "Lazy segments: " in cluster.keyspan("top", "--once", "--interval", "0.1").stdout
+        assert "LAZY SEGMENT" in cluster.keyspan("top", "--once", "--interval", "0.1").stdout
 
 
 def test_a_slow_job_is_told_and_its_profile_names_the_release():

@@ -147,10 +147,12 @@ void print(const Json& top) {
     quotas.print();
   }
   if (const Json& lazy = top.at("lazy_segments"); !lazy.empty()) {
-    const auto text = [](const Json& row) {
-      return fmt::format("{} (key {})", printable(row.at("id")), key_text(row));
-    };
-    fmt::print("\nLazy segments: {}.\n", first_few(lazy, lazy.size(), text));
+    Table segments({"LAZY SEGMENT", "KEY"});
+    for (size_t i = 0; i < std::min(lazy.size(), kRows); ++i)
+      segments.add({printable(lazy[i].at("id")), key_text(lazy[i])});
+    if (lazy.size() > kRows) segments.add({fmt::format("({} more in --json)", lazy.size() - kRows)});
+    fmt::print("\n");
+    segments.print();
   }
   print_pages(top.at("pages"));
 }

@@ -19,6 +19,7 @@ void SaveAdvice::see(const programs::Wait& wait, Time now) {
 }
 
 std::vector<programs::Wait> SaveAdvice::end_look(Time now) {
+  absl::erase_if(slow_at_, [&](const auto& entry) { return now - entry.second > kMemory; });
   std::vector<programs::Wait> slow;
   for (const auto& [pid, process] : processes_) {
     if (process.last_look != looks_ || !process.rewrites || 2 * process.waiting <= kLooks) continue;
@@ -26,7 +27,6 @@ std::vector<programs::Wait> SaveAdvice::end_look(Time now) {
       slow.push_back(process.last);
   }
   if (++looks_ % kLooks == 0) processes_.clear();
-  absl::erase_if(slow_at_, [&](const auto& entry) { return now - entry.second > kMemory; });
   return slow;
 }
 

@@ -1,0 +1,54 @@
+// One process that writes a strict segment and a lazy one.
+
+#include "pages/testing/test_cluster.h"
+
+namespace keyspan::pages {
+namespace {
+
+struct BothKinds : testing::Test {
+  SegmentId add(bool is_strict) {
+    cluster.settings.pages.strict_saves = is_strict;
+    return cluster.add_segment(8);
+  }
+
+  Saving call(SyncCall::Move move) {
+    Cache& cache = cluster.nodes[0].cache;
+    bool saved = false;
+    const Saving saving = cache.begin_call({1, 1, 1, 1, 1, move, true, true}, [&] { saved = true; });
+    EXPECT_TRUE(saving == Saving::None || cluster.run_until([&] { return saved; }));
+    cache.end_call(1, true);
+    return saving;
+  }
+
+  TestCluster cluster{2};
+  SegmentId strict = add(true);
+  SegmentId lazy = add(false);
+};
+
+TEST_F(BothKinds, AnUnlockOvertakesOnlyLazyPages) {
+  cluster.load(0, lazy, 0);  // the cache follows only threads that have faulted
+  call(SyncCall::Move::Take);
+  cluster.store(0, lazy, 0, 1);
+  EXPECT_EQ(call(SyncCall::Move::Give), Saving::Alongside);
+  call(SyncCall::Move::Take);
+  cluster.store(0, lazy, 4, 1);
+  cluster.store(0, strict, 0, 1);
+  EXPECT_EQ(call(SyncCall::Move::Give), Saving::First);
+  EXPECT_FALSE(cluster.nodes[0].cache.has_unsaved_writes());
+}
+
+TEST_F(BothKinds, TakingALockWaitsOnlyForStrictPages) {
+  for (const SyncCall::Move move : {SyncCall::Move::Take, SyncCall::Move::Give}) {
+    cluster.store(0, lazy, 0, 1);
+    call(move);
+  }
+  cluster.store(0, lazy, 4, 1);
+  EXPECT_EQ(call(SyncCall::Move::Take), Saving::None);
+  call(SyncCall::Move::Give);
+  cluster.store(0, strict, 0, 1);
+  EXPECT_EQ(call(SyncCall::Move::Take), Saving::First);
+  EXPECT_EQ(cluster.nodes[0].cache.right(strict, 0), Access::Read);
+}
+
+}  // namespace
+}  // namespace keyspan::pages
