@@ -95,6 +95,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [Waiting for lost pages, and giving them up](decisions/waiting-for-lost-pages.md)
 - [Private runs](decisions/private-runs.md)
 - [Strict or lazy saves for each segment](decisions/lazy-segments.md)
+- [Threads and variables at hot pages](decisions/threads-and-variables-at-hot-pages.md)
 - [Working sets](decisions/working-sets.md)
 - [Proving what a loop will write](decisions/proving-a-loops-writes.md)
 - [Reading a model at random](decisions/random-reads.md)
@@ -164,6 +165,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [he roofline of a call](measurements/roofline-of-a-call.md)
 - [What each size showed](measurements/scale.md)
 - [Time to an image on one machine](measurements/time-to-an-image.md)
+- [What each predictor gives](measurements/predictors.md)
 - [What holding calls and exits costs](measurements/cost-of-the-holds.md)
 - [Checking the promises after the holds](measurements/checking-the-holds.md)
 

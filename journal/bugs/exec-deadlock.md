@@ -1,5 +1,7 @@
 # `exec` in a threaded program hung its agent for ever
 
+The fix below has been replaced: [a seize now gives up](../decisions/threads-and-variables-at-hot-pages.md), and worker threads run at hot pages again.
+
 Found by the model tester `hot`.
 
 ## How it showed
@@ -14,4 +16,4 @@ Only a thread that has its memory to itself runs at a hot page. Others fetch the
 A timer cannot cut the seize short, because the kernel restarts it. Seizing on another thread would work, but every later `ptrace` call must then be made there, and [ignored signals](ignored-signal.md) would still disturb the other threads.
 
 ## Test and cost
-`test_a_process_with_threads_is_not_disturbed[execs]` in `memory.pinned`. A program with several threads now moves a hot page, as it does with `pages.pin = false`.
+`test_worker_threads_run_at_the_page[execs]` in `memory.pinned`. A program with several threads now moves a hot page, as it does with `pages.pin = false`.

@@ -1,5 +1,7 @@
 # A thread at a hot page missed a write to its own memory
 
+Variables [travel again](../decisions/threads-and-variables-at-hot-pages.md), for as long as that cannot be seen. The test below still applies.
+
 **Found** in 0.4.0's manual, which stated it as a limit.
 
 **How it showed.** One process wrote another's variable with `process_vm_writev`, and then raised a flag in a hot page. The other saw the flag, and then loaded the variable's old value. A trial with no fault met it within seconds.

@@ -1,5 +1,7 @@
 # At a hot page, an ignored signal interrupted another thread
 
+The rule below has been narrowed to [the threads that a signal could be offered to](../decisions/threads-and-variables-at-hot-pages.md).
+
 Found by the model tester `hot`.
 
 ## How it showed

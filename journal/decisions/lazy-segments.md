@@ -23,3 +23,10 @@ An unlock goes alongside its saves only if no strict page is unsaved. Taking a `
 - The simulator's page workload draws its segment's kind, and in a third of the runs its writers also write a segment of the other kind before their releases. It rehearses a crash after each release of a strict segment, and still catches its planted bugs.
 - `faults.a_crash_loses_nothing_of_the_strict_segment` crashes a real node whose one process uses both kinds under one lock.
 - `cli.saves` covers the option, the variable, static programs, both defaults and bad values.
+
+## Telling the user
+The profile used to say only "waits for pages", for which the manual advised reading in order. The pager now remembers why it last gave up each strict page's write right, and the profile charges a wait for such a page to the last call in that key space that waited for a save on that node.
+With several releasers at once, that can name the wrong one of them.
+
+Timing every wait of every job would cost each call a little. So the agent looks at its threads ten times a second, and only while saves are being confirmed. A process that was waiting at over half of 100 looks gets the line.
+Waits of over a second are left out, since a cut causes those. At least one must be for a saved strict page, or a job that is lazy already would be told to become so. A job on many nodes gets one line from each.
