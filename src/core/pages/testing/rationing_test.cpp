@@ -58,6 +58,24 @@ TEST(Rationing, UnusedGuessesAndFreedPagesAreRefunded) {
   EXPECT_EQ(cluster.charged, 0);
 }
 
+// Garbage that is only imagined would have each shard copy the extent after every rewrite.
+TEST(Rationing, OnlyPagesThatShareStorageWithLiveOnesAreGarbage) {
+  TestCluster cluster(1, {.quiet = 1h});
+  const SegmentId segment = cluster.add_segment(kExtent);
+  const auto pages_charged_after_saving = [&](PageIndex first, PageIndex end) {
+    for (PageIndex page = first; page < end; ++page) cluster.store(0, segment, page, 1);
+    cluster.save(0);
+    return static_cast<uint64_t>(cluster.charged) / kPageSize;
+  };
+  EXPECT_EQ(pages_charged_after_saving(0, kExtent), kExtent);
+  EXPECT_GE(pages_charged_after_saving(0, 200), kExtent + 200);
+  for (int round = 0; round < 3; ++round) {
+    EXPECT_LE(pages_charged_after_saving(200, kExtent), kExtent + 1);  // a scan may open one page too many
+    EXPECT_EQ(pages_charged_after_saving(0, 200), kExtent);
+  }
+  for (PageIndex end = 199; end > 190; --end) EXPECT_LE(pages_charged_after_saving(0, end), 2 * kExtent);
+}
+
 TEST(Rationing, AnOverfullCacheSavesPagesThatAreStillBeingWritten) {
   constexpr uint64_t kCapacity = 2 * kExtent;
   TestCluster cluster(1, {.quiet = 1h});
