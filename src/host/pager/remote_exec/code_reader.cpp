@@ -82,6 +82,7 @@ std::optional<CodeReader::Reading> CodeReader::read(Space& space, HostThread hos
   const uint64_t rip = thread->rip;
   x86::ahead::Span around{rip - kBytesBefore, rip + kBytesAfter};
   const std::string bytes = read_code(space, files, around, rip);
+  if (bytes.empty()) return std::nullopt;  // the read failed or is late
   const x86::Code code{around.start, bytes};
   auto translation = translate(code, rip, !mapping.read_only);
   if (x86::stores(translation->program) && !is_writable(files.mappings, address))
