@@ -141,7 +141,7 @@ std::shared_ptr<const x86::Translation> CodeReader::translate(const x86::Code& c
                                                               bool may_store) {
   if (known_.size() >= kMaxKnown) known_.clear();
   Known& known = known_[{rip, may_store}];
-  if (known.code != code.bytes) {
+  if (known.translation == nullptr || known.code != code.bytes) {
     known = {std::string(code.bytes),
              std::make_shared<x86::Translation>(x86::translate(code, rip, may_store))};
   }

@@ -46,6 +46,9 @@ class CodeReader {
   // Whether a thread that sleeps at a load is about to store to the page at `address`, as in `a[i] += x`.
   bool stores_soon(Space& space, HostThread host, uint64_t address);
 
+  // Never null. It is kept for as long as the code stays the same.
+  std::shared_ptr<const x86::Translation> translate(const x86::Code& code, uint64_t rip, bool may_store);
+
   // Closes the files of threads that have not been read since the last sweep.
   void sweep();
   void end() { threads_.clear(); }
@@ -68,7 +71,6 @@ class CodeReader {
   static std::string read_memory(Space& space, Files& files, x86::ahead::Span span);
   static std::string read_code(Space& space, Files& files, x86::ahead::Span& span, uint64_t rip);
   Files& files_of(AddressSpaceId space, HostThread host);
-  std::shared_ptr<const x86::Translation> translate(const x86::Code& code, uint64_t rip, bool may_store);
 
   absl::flat_hash_map<std::pair<AddressSpaceId, pid_t>, Files> threads_;
   absl::flat_hash_map<std::pair<uint64_t, bool>, Known> known_;  // by rip, and whether it may store
