@@ -1,7 +1,7 @@
 """On a cluster, programs that overwrite saved pages wait for few of them, and get the kernel's answer."""
 
 import pytest
-from kernel_builds import build
+from kernel_builds import WIDEST, build
 from localcluster import BareKernel, LocalCluster
 
 STEPS = 3
@@ -17,7 +17,8 @@ def cluster():
 @pytest.mark.parametrize("kernel,flags", [
     ("sponge.c", "-O2"), ("fd3d.f", "-O2"), ("gain.c", "-O2"), ("handled.c", "-O0"), ("copies.c", "-O2"), ("freadin.c", "-O2"),
     ("record.f", "-O2"), ("openmp.c", "-O3"), ("openmp3d.f", "-O2"),
-    ("sponge.c", "-O3 -mtune=znver3"), ("sponge.c", "-O2 -static"), ("fd3d.f", "-O2 -static"), ("gain.c", "-O2 -static"), ("copies.c", "-O2 -static"),
+    ("sponge.c", "-O3 -mtune=znver3"), ("fd3d.f", WIDEST), ("openmp3d.f", WIDEST),
+    ("sponge.c", "-O2 -static"), ("fd3d.f", "-O2 -static"), ("gain.c", "-O2 -static"), ("copies.c", "-O2 -static"),
     ("record.f", "-O2 -static"),
 ])
 def test_a_sweep_waits_for_few_of_its_pages(cluster, kernel, flags, tmp_path):
@@ -35,3 +36,9 @@ def test_a_sweep_waits_for_few_of_its_pages(cluster, kernel, flags, tmp_path):
 def test_an_unproven_page_costs_one_sleep(cluster, tmp_path):
     sleeps = int(cluster.run(0, [build("despike.c", "-O2", tmp_path), STEPS, 1501, 700, 0]).stdout.split()[-2])
     assert sleeps < 2 * STEPS * PAGES
+
+
+def test_signals_during_proofs_lose_no_fault(cluster, tmp_path):
+    command = [build("ticked.c", "-O2", tmp_path), 10, 1501, 100, 0]
+    with BareKernel() as bare:
+        assert cluster.run(0, command).stdout.split()[-1] == bare.run(0, command).stdout.split()[-1]
