@@ -97,7 +97,8 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [Strict or lazy saves for each segment](decisions/lazy-segments.md)
 - [Threads and variables at hot pages](decisions/threads-and-variables-at-hot-pages.md)
 - [Working sets](decisions/working-sets.md)
-- [Proving what a loop will write](decisions/proving-a-loops-writes.md)
+- [Proving what a thread will write](decisions/proving-a-loops-writes.md)
+- [Reserved pages: the road not taken](decisions/reserved-pages.md)
 - [Reading a model at random](decisions/random-reads.md)
 
 ### The pager
@@ -507,6 +508,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [unkillable](bugs/unkillable.md) | SIGKILL did not end a process at a hot page |
 | [unlink-bad-pointer-crashes](bugs/unlink-bad-pointer-crashes.md) | `unlink` of an unreadable path crashed, where Linux gives EFAULT |
 | [unlock-not-saved](bugs/unlock-not-saved.md) | The unlock of a wait-for-zero lock returned with its pages unsaved |
+| [unread-code-crashed-the-agent](bugs/unread-code-crashed-the-agent.md) | A late read of a thread's code crashed its agent |
 | [unserved-drain-hangs](bugs/unserved-drain-hangs.md) | The drain of a node that could not start its warden never ended |
 | [unshare-in-sandbox](bugs/unshare-in-sandbox.md) | A program's own seccomp filter killed it |
 | [unversioned-access-misses](bugs/unversioned-access-misses.md) | A library that was linked without libc passed the shim by |
