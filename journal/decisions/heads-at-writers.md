@@ -34,7 +34,31 @@ The first trial checked that when the preview came. But a recall can wait out a 
 If the preview then never commits, the shard grants the write right without data, to a node that has dropped its copy. So a preview
 that cannot be obeyed at once is forgotten. This was found by reading, and the simulator's 3,000 seeds had not shown it.
 
-More than four readers get no previews, since each is one more packet for the head.
+More than four readers get no previews, since each is one more packet for the head. Nor does the tail, which would learn no sooner.
+With previews to the tail too, `pipeline` sent 204 packets a step in place of 174.
+
+## The head's own reads
+The tail answers every request, so it sent pages back to a head that had them. It now tells the head only which notices are committed, and the head takes
+them from its own outbox. If the epoch has changed meanwhile, it ignores that, since a new tail delivers every outbox again. Reading a segment on each
+of 5 nodes took 0.8 crossings a page before, and `table` on 4 nodes fell from 0.76 to 0.50. The gain shrinks as the cluster grows.
+
+## The page at a slab's edge
+One slab's last page is the next one's first. A proof covers the whole slab, so both ranks asked for that page as their sweeps began. A trace showed that
+whenever the lower rank came first, the upper one waited at its start, and the lower one waited again at its end.
+
+I had planned to have the upper rank hand the page on. It is simpler for the lower one to ask late. A last page that has been recalled before is asked for
+when the sweep enters the extent before it. A patient request would not do, since the neighbour always has a copy.
+
+| Misses a step, 4 ranks on 4 nodes | Before | After | At the least |
+|---|---|---|---|
+| 2-D stencil | 9.9 | 7.2 | 4 |
+| 3-D stencil | 11.6 | 7.5 | 4 |
+| Fortran stencil | 20.0 | 16.0 | 8 |
+
+In the simulator no sweep waits after its first page, in 100 seeds; before, 22 of 24 did. Three waits remain:
+- A page between two arrays is read by one rank while another writes it.
+- The Fortran program reads an array in one loop and writes it in the next, and a neighbour asks for both loops' pages at once.
+- One extent's computing does not hide the four hops on a slow network.
 
 ## Results
 Hops are from the simulator (`src/sim/page_hop_scenarios.cpp`).
@@ -45,6 +69,11 @@ Hops are from the simulator (`src/sim/page_hop_scenarios.cpp`).
 | another node's unsaved page | 6 | 5 | 3 |
 | lock, write a page, unlock | 10 | 10 | 8 |
 | crossings for a page of `slab`, on 4 nodes | 1.75 | 1.75 | 1.00 |
+
+On 5 local nodes with a round trip of 4.4 ms, lock, write and unlock took 5.9 round trips at first and 4.6 once the heads had moved. A lock and unlock
+alone took 2.2 there, for four hops. With a round trip of 1.5 ms it took 5.4, against 6.4 before. These are single runs on a busy machine.
+
+Runs with 4 ranks made no move in `farm`, `pipeline` and `contention-locks`, 1 in `ring`, 2 in `transpose` and `ping-pong`, and 8 in `inversion`.
 
 A move stalls one write, by at most 15 hops in 100 seeds. [cost-of-a-save.md](../measurements/cost-of-a-save.md) has the times: the agents
 use a quarter to a third less, and on loopback the bandwidth is the same, because the writer's loop sets it.

@@ -28,3 +28,29 @@ changes its keys. That is not worth a protocol that nobody has reviewed. This ke
 to its block, which removes one copy of seven.
 
 **Huge pages** cut the first touch of a block from 2.3-3.0 µs a page to 0.3. But on a guest that returns free memory to its host it rose to 10-16 µs.
+
+## After rights came in bulk
+These are from four cores of a very busy machine, so only the counts are sure.
+
+| | Before | After |
+|---|---|---|
+| `slab`: the agents' µs a page, with polling, for all changes together | 21 | 8.8 to 12 |
+| `slab`: GB/s, the same | 0.36 | 0.71 to 0.94 |
+| receiving a page on one thread, with plaintext going straight to its block, in µs | 1.03 to 1.09 | 0.96 to 1.07 |
+| `slab`: the loops' ms a step, with exact garbage, in four pairs | 24.2 to 27.2 | 21.1 to 25.4 |
+
+Sending a page takes 1.2 µs on one thread. Keeping OpenSSL's buffers, or the connection's, between writes changed neither figure.
+
+**Exact garbage.** A shard packs an extent once it has replaced as many pages as it holds. It counted every replaced page, unless one save replaced them all.
+A streamed sweep saves each extent in two parts, so head and tail both copied it after every rewrite: 9% of the writer's loop. A shard now remembers which
+pages came together. The wall time did not change in those pairs, and was worse in three earlier ones under a rising load.
+
+## What stops 2 GB/s
+It was not reached, and the last changes were not timed on quiet cores. This is calculated from the figures above.
+- A page costs its own program 1.6 µs, for the fault that follows lifted protection. So one rank cannot pass about 1.8 GB/s.
+- The writer's loop needs about 1 µs to protect a page, open it and count its references.
+- One worker at a time serves both directions of a connection. While all of 4 nodes write, workers take nearly 10 µs a page, mostly on three connections.
+  That allows about 1.5 GB/s. A connection for each direction is the next thing to try again, now that the loop no longer hides it.
+
+Sending a small save to the whole chain at once would save a hop for writers that do not head their shard. It was not built: a repeated `Return` would
+have to be harmless, for one hop in twelve.
