@@ -88,6 +88,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [Reading and writing ahead](decisions/reading-and-writing-ahead.md)
 - [Saving quiet pages without slowing steady writers](decisions/saving-quiet-pages.md)
 - [Saving pages before a release](decisions/saving-before-release.md)
+- [What a release leaves out](decisions/sparing-neighbours.md)
 - [Removing three settings that lost announced data](decisions/removing-unsafe-settings.md)
 - [Tiles under a lock](decisions/tiles-under-a-lock.md)
 - [Holding write-ahead to the manual](decisions/bounding-write-ahead.md)

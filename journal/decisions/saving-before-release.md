@@ -1,5 +1,7 @@
 # Saving pages before a release
 
+Some pages of busy processes are now [spared](sparing-neighbours.md).
+
 The settings `save_before_release` and `save_alongside`, and `bench/failover-save-policy`, have been [deleted](removing-unsafe-settings.md). Every release saves.
 
 ## The problem

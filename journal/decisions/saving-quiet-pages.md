@@ -1,5 +1,7 @@
 # Saving quiet pages without slowing steady writers
 
+Some pages of busy processes are now [spared](sparing-neighbours.md).
+
 ## Problem
 Two goals conflict. A page should be saved within 200 ms of its last write, and a program that keeps writing its
 pages should run within 2% of the bare kernel. Nothing reports a write to a writable page.
