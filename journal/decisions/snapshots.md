@@ -26,6 +26,10 @@ A shard ends a hold when it suspects the node that asked, and says so in its las
 A first idea for `--unlocked` was to try until no lock is held. But holding the pages stops a job inside its locks, so that would nearly always fail. Instead the homes first hold every `SEM_UNDO` call of processes that have no adjustment, until none has.
 Holders stay free to take more locks, or nested locks would never be given back.
 
+## Long queues
+The first version copied a queue's messages in round 4. With 4 million in one queue, the pause was 457 ms. The guess was that the intermediate records cost that, but encoding straight from the queue gave 460 ms.
+With 20 million, that second version stalled the agents until they were suspected, and the snapshot failed. Now a queue only notes its last message, and sets aside those that are received before they are read. The pause with 20 million is 74 ms.
+
 ## Files
 The command reads and writes them with its user's rights, so the agent follows no user's path, and a hung disk cannot stall it. For pages, each node's agent starts a process as that user, which fills a file that the command has made.
 If that file is not there, the folder is not shared, and the command fetches those pages itself. A rename of the main file commits the snapshot.
@@ -40,6 +44,9 @@ An id names its shard, and a key's shard depended on the whole id of its space, 
 Ids also come from one pool, and a new cluster gave out the same ones as the last. So any job that started before the restore would have taken them. Each shard now shifts the ids of named spaces by a number from its clock, one of about 61,000.
 By calculation, a restore of 2,000 objects beside as many others then meets a clash a few times in a hundred. `--renumber` is for those, and for a copy beside its original.
 
+The fuzzer stopped within a minute at an invariant of the slots. Its one-shard table let a restored id spell a spare slot, which 1,024 shards rule out. But reading that code showed a real case. The first ids of `default` equal their slots, and
+`ipcs` asks by slot. If another object had such a slot, restoring the id would have hidden it. That object now moves to a spare slot.
+
 ## All or nothing
 Staging in a hidden space would do for a named one, but `default` has a fixed id. So the directory marks the real space as being restored, with the mechanism that [publishes settings](space-limits.md). Shards then hold its calls, and note what they adopt.
 One step of the directory commits all the spaces of a snapshot, and the end of the connection or an expulsion aborts them.
@@ -52,7 +59,11 @@ One step of the directory commits all the spaces of a snapshot, and the end of t
 | 1 | 114 ms | 8.4 s | 17.2 s | 8.5 s |
 | 2 | 77 ms | 2.4 s | 6.3 s | 6.8 s |
 
+Beside the imaging job, with 8 workers and a snapshot 0.3 s after the last, the image stayed the kernel's. The job took 12.5 s against 11.2 s alone with strict saves, and 9.1 s against 7.2 s with lazy ones.
+Its 15 plain pauses were 36 to 82 ms, and its 13 with `--unlocked` were 40 to 303 ms.
+
 ## What is left
+- Messages that a queue sets aside for a copy are not charged to anyone.
 - A restore reads through one node. Nodes could read their parts as they write them.
 - The pause includes saving what the job wrote since round 1, so it grows with a lazy job's rate of writing.
 - A page's lost state is not saved, so one lost page fails the snapshot.

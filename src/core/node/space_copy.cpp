@@ -36,10 +36,9 @@ SpaceCopy::SpaceCopy(Node& node, const Clock& clock, SnapshotId id, sysv::Creden
 void SpaceCopy::tick() {
   if (clock_.now() < next_deadline()) return;
   if (clock_.now() < give_up_at_) return attempt_ ? retry() : begin_attempt();
-  fail(holder_
-           ? fmt::format("no instant came without a SEM_UNDO lock; process {} held one", *holder_)
-           : "the space's pages could not all be saved in time; see `keyspan status`, and the agents' logs "
-             "for pinned pages");
+  fail(holder_ ? fmt::format("no instant came without a SEM_UNDO lock; process {} held one", *holder_)
+               : "its shards did not all answer in time; see `keyspan status`, and the agents' logs "
+                 "for pinned pages");
 }
 
 // Most of what is unsaved is saved before the pause.

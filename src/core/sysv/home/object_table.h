@@ -29,7 +29,7 @@ template <class Object>
 class ObjectTable {
  public:
   using Factory = std::function<Object(const Call&, const StepContext&)>;
-  using Undertaker = std::function<void(const Object&, const StepContext&)>;
+  using Undertaker = std::function<void(Object&, const StepContext&)>;
 
   ObjectTable(const Birth& birth, const ClosedSpaces& closed, Factory make, Undertaker bury = {})
       : make_(std::move(make)),
@@ -119,7 +119,7 @@ class ObjectTable {
     if (Entry* entry = find(news.segment, false)) entry->object.hear(from, news, context);
   }
 
-  // These four are for ShardSnapshots. `adopt` gives the id, or -errno.
+  // These five are for ShardSnapshots. `adopt` gives the id, or -errno.
   void visit(KeySpaceId space, absl::FunctionRef<void(const Object&)> look) const {
     for (const auto& [id, entry] : entries_) {
       if (entry.object.header.space == space) look(entry.object);
@@ -130,7 +130,11 @@ class ObjectTable {
     Header& header = object.header;
     Registry& registry = *registry_of(header.space);
     if (registry.id_of(header.key)) return -EEXIST;
-    if (!slots_.claim(header.id, header.space))
+    const auto on_move = [&](int32_t other) {
+      if (Registry* others = registry_of(entries_.at(other).object.header.space))
+        others->move_slot(header.id, slots_.slot(other));
+    };
+    if (!slots_.claim(header.id, header.space, on_move))
       header.id = may_renumber ? slots_.take(header.space).value_or(-ENOSPC) : -EADDRINUSE;
     if (header.id < 0) return header.id;
     registry.add(header, slots_.slot(header.id), cost_of(Object::kKind, object.size(), header.mode));
@@ -138,6 +142,11 @@ class ObjectTable {
     entry.object = std::move(object);
     entry.charge(context);
     return entry.object.header.id;
+  }
+
+  Object* find_object(int32_t id) {
+    Entry* entry = find(id, false);
+    return entry != nullptr ? &entry->object : nullptr;
   }
 
   void amend(int32_t id, const StepContext& context, absl::FunctionRef<void(Object&)> change) {

@@ -40,6 +40,10 @@ class Registry {
 
   // Enters an object that has its id.
   void add(const Header& header, uint32_t slot, const Usage& cost);
+  void move_slot(uint32_t from, uint32_t to) {
+    slots_.erase(from);
+    slots_.insert(to);
+  }
   void free_key(int32_t key) { keys_.erase(key); }
   void free_slot(uint32_t slot, const Usage& cost);
 

@@ -47,8 +47,13 @@ bool Slots::is_id(int32_t number) {
 }
 
 // Once it is removed it must not come back soon, so a series that was about to reach it goes on behind it.
-bool Slots::claim(int32_t id, KeySpaceId space) {
-  if (is_full(space) || slots_.contains(id) || !is_id(id)) return false;
+bool Slots::claim(int32_t id, KeySpaceId space, absl::FunctionRef<void(int32_t other)> on_move) {
+  if (is_full(space) || slots_.contains(id) || !is_id(id) || slot_of(id) >= nth_slot(kSeriesCount))
+    return false;
+  if (const auto other = id < kLowestId ? ids_.extract(id) : decltype(ids_)::node_type()) {
+    ids_[slots_[other.mapped()] = take_spare()] = other.mapped();
+    on_move(other.mapped());
+  }
   occupy(id, space);
   const uint32_t sequence = id >> kSlotBits;
   const uint64_t step = sequence == 0 ? 0 : sequence - kLowestSequence;
@@ -57,7 +62,7 @@ bool Slots::claim(int32_t id, KeySpaceId space) {
     return (step + kSeriesLength - start % kSeriesLength) % kSeriesLength;
   };
   const uint64_t ahead = distance_from(offset_ + shift_of(space) + series.used);
-  if (ahead < kSeriesLength / 2) series.used += ahead + 1;
+  series.used += ahead < kSeriesLength / 2 ? ahead + 1 : 1;  // at least past the id that equals this slot
   return true;
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <optional>
 
@@ -26,8 +27,9 @@ class Slots {
   // So those in a snapshot are unlikely to be taken in another cluster, or after a restart.
   std::optional<int32_t> take(KeySpaceId space, uint64_t chance = 0);
 
-  // For a restored object. False if the id is taken or the shard is full.
-  bool claim(int32_t id, KeySpaceId space);
+  // For a restored object. False if the id is taken or the shard is full. An id that equals its slot must
+  // have that slot, so `on_move` may hear of another object that has left it.
+  bool claim(int32_t id, KeySpaceId space, absl::FunctionRef<void(int32_t other)> on_move);
   static bool is_id(int32_t number);
 
   void give_back(int32_t id, KeySpaceId space);

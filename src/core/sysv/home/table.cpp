@@ -32,7 +32,8 @@ class Table final : public Machine {
               [](const Call& call, const StepContext&) { return SemaphoreSet(size_asked(call)); }),
         queues_(
             birth, closed_,
-            [this](const Call& call, const StepContext&) { return MessageQueue(limits_for(call).msgmnb); }),
+            [this](const Call& call, const StepContext&) { return MessageQueue(limits_for(call).msgmnb); },
+            [this](MessageQueue& queue, const StepContext&) { snapshots_.on_removed(queue); }),
         segments_(
             birth, closed_,
             [this](const Call& call, const StepContext& context) { return make_segment(call, context); },

@@ -90,8 +90,15 @@ int MessageQueue::reconfigure(const msqid_ds& wanted, const Credentials& who, co
   return 0;
 }
 
-void MessageQueue::visit_messages(absl::FunctionRef<void(int64_t type, const Bytes& text)> visit) const {
-  for (const auto& [ticket, message] : messages_) visit(message.type, message.text);
+size_t MessageQueue::begin_copy(SnapshotId id) {
+  copies_.try_emplace(id, last_ticket());
+  return held_.bytes + held_.messages * QueueCopy<Message>::kOverhead;
+}
+
+snapshot::Messages MessageQueue::read_copy(SnapshotId id, size_t bytes) {
+  snapshot::Messages next{header.id};
+  copies_.at(id).read(messages_, bytes, next);
+  return next;
 }
 
 void MessageQueue::restore(int64_t type, const Bytes& text) {
@@ -184,6 +191,7 @@ void MessageQueue::store(const Call& call, const StepContext& context) {
 // Removes a message that is in no index, and gives msgrcv's result.
 std::pair<int64_t, Bytes> MessageQueue::take(Ticket message, const Receive& receive, const LastUse& stamp) {
   Message taken = std::move(messages_.extract(message).mapped());
+  for (auto& [id, copy] : copies_) copy.on_received(message, taken);
   held_ = held_ - Load::of(taken.text);
   if (stamp.order > received_.order) received_ = stamp;
   const int64_t size = std::min(static_cast<int64_t>(taken.text.size()), receive.capacity);

@@ -7,6 +7,7 @@
 #include "base/debris.h"
 #include "sysv/objects/type_index.h"
 #include "sysv/objects/waiting_room.h"
+#include "sysv/snapshots/queue_copy.h"
 
 namespace keyspan::sysv {
 
@@ -38,8 +39,14 @@ class MessageQueue final : public WaitingRoom {
   explicit MessageQueue(const snapshot::Queue& saved)
       : capacity_(saved.capacity), sent_{saved.lspid, saved.stime}, received_{saved.lrpid, saved.rtime} {}
 
-  // For snapshots. The first gives offered messages too, and the second requires that nobody sleeps.
-  void visit_messages(absl::FunctionRef<void(int64_t type, const Bytes& text)> visit) const;
+  // For snapshots. A copy has the offered messages too, and the first of these gives the bytes that it takes.
+  size_t begin_copy(SnapshotId id);
+  bool has_copy(SnapshotId id) const { return copies_.contains(id); }
+  bool has_copies() const { return !copies_.empty(); }
+  snapshot::Messages read_copy(SnapshotId id, size_t bytes);
+  void end_copy(SnapshotId id) { copies_.erase(id); }
+
+  // Requires that nobody sleeps.
   void restore(int64_t type, const Bytes& text);
 
   uint64_t size() const { return 0; }
@@ -66,7 +73,7 @@ class MessageQueue final : public WaitingRoom {
 
   KS_FIELDS(static_cast<WaitingRoom&>(*this), header, capacity_, messages_.contents(), held_, offered_,
             reserved_, free_, in_doubt_, deliveries_, receivers_, reaches_, senders_, sender_sizes_, woken_,
-            last_return_, sent_, received_)
+            last_return_, sent_, received_, copies_)
 
  private:
   struct Message {
@@ -147,6 +154,7 @@ class MessageQueue final : public WaitingRoom {
   Ticket last_return_ = 0;         // no receiver chooses as if it had come earlier
   LastUse sent_;
   LastUse received_;
+  std::map<SnapshotId, QueueCopy<Message>> copies_;
 };
 
 }  // namespace keyspan::sysv

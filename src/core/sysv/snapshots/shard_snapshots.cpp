@@ -7,7 +7,7 @@
 namespace keyspan::sysv {
 namespace {
 
-constexpr size_t kPieceBytes = 512 << 10;  // a piece, or a record of messages, ends once it has passed this
+constexpr size_t kPieceBytes = 512 << 10;  // a piece ends once it has passed this
 
 snapshot::Identity identity_of(const Header& header) {
   return {header.key, header.id, header.uid, header.gid, header.cuid, header.cgid, header.mode, header.ctime};
@@ -28,19 +28,9 @@ snapshot::Set after_undo(const SemaphoreSet& set) {
   return saved;
 }
 
-void add_queue(const MessageQueue& queue, std::vector<snapshot::Record>& records) {
+snapshot::Queue without_messages(const MessageQueue& queue) {
   const QueueStatus status = queue.totals();
-  records.emplace_back(snapshot::Queue{identity_of(queue.header), status.capacity, status.lspid, status.lrpid,
-                                       status.stime, status.rtime});
-  size_t bytes = kPieceBytes;
-  queue.visit_messages([&](int64_t type, const Bytes& text) {
-    if (bytes >= kPieceBytes) {
-      records.emplace_back(snapshot::Messages{queue.header.id});
-      bytes = 0;
-    }
-    std::get<snapshot::Messages>(records.back()).messages.emplace_back(type, text);
-    bytes += text.size() + kBytesPerMessage;
-  });
+  return {identity_of(queue.header), status.capacity, status.lspid, status.lrpid, status.stime, status.rtime};
 }
 
 std::vector<Bytes> in_pieces(const std::vector<snapshot::Record>& records) {
@@ -92,20 +82,25 @@ std::vector<Call> ShardSnapshots::release() {
 }
 
 CopyStatus ShardSnapshots::run(const Origin& from, const Copy& order, const StepContext& context) {
-  if (order.step == Copy::Step::End || context.suspects.contains(from)) {
-    copies_.erase(order.id);
-    return {};
-  }
-  SpaceCopy& copy = copies_[order.id];
-  CopyStatus status{.was_held = copy.step == Copy::Step::Hold};
-  copy = {from, order.who.space, order.step, order.holders};
+  CopyStatus status{.was_held = copies_.contains(order.id) && copies_.at(order.id).step == Copy::Step::Hold};
+  drop_copies([&](SnapshotId id, const SpaceCopy&) { return id == order.id; });
+  if (order.step == Copy::Step::End || context.suspects.contains(from)) return {};
+  SpaceCopy& copy = copies_[order.id] = {from, order.who.space, order.step, order.holders};
   absl::btree_set<int32_t> holders;
   contents_.sets.visit(copy.space, [&](const SemaphoreSet& set) {
     set.semaphores().visit_holders([&](const Holder& holder) { holders.insert(holder.pid); });
   });
   status.holders.assign(holders.begin(), holders.end());
-  if (status.was_held) copy.pieces = in_pieces(records_of(order.who, status));
-  status.pieces = copy.pieces.size();
+  if (!status.was_held) return status;
+  const std::vector<snapshot::Record> records = records_of(order.who, status);
+  copy.pieces = in_pieces(records);
+  for (const snapshot::Record& record : records) {
+    if (const auto* queue = std::get_if<snapshot::Queue>(&record)) {
+      const size_t bytes = contents_.queues.find_object(queue->identity.id)->begin_copy(order.id);
+      copy.queues.insert(copy.queues.end(), bytes / kPieceBytes + 1, queue->identity.id);
+    }
+  }
+  status.pieces = copy.pieces.size() + copy.queues.size();
   return status;
 }
 
@@ -120,7 +115,7 @@ std::vector<snapshot::Record> ShardSnapshots::records_of(const Credentials& who,
   });
   contents_.queues.visit(who.space, [&](const MessageQueue& queue) {
     check(queue.header);
-    add_queue(queue, records);
+    records.emplace_back(without_messages(queue));
   });
   contents_.segments.visit(who.space, [&](const Segment& segment) {
     if ((segment.header.mode & SHM_DEST) != 0) return;  // it would go with its last process
@@ -140,10 +135,38 @@ std::vector<snapshot::Record> ShardSnapshots::records_of(const Credentials& who,
   return records;
 }
 
-Bytes ShardSnapshots::read(const ReadCopy& read) const {
-  const auto copy = copies_.find(read.id);
-  return copy != copies_.end() && read.piece < copy->second.pieces.size() ? copy->second.pieces[read.piece]
-                                                                          : Bytes();
+Bytes ShardSnapshots::read(const ReadCopy& read) {
+  const auto found = copies_.find(read.id);
+  if (found == copies_.end()) return {};
+  const SpaceCopy& copy = found->second;
+  if (read.piece < copy.pieces.size()) return copy.pieces[read.piece];
+  const uint64_t place = read.piece - copy.pieces.size();
+  if (place >= copy.queues.size()) return {};
+  std::vector<snapshot::Record> records;
+  records.emplace_back(queue_of(read.id, copy.queues[place]).read_copy(read.id, kPieceBytes));
+  return encode(records);
+}
+
+void ShardSnapshots::on_removed(MessageQueue& queue) {
+  if (queue.has_copies()) removed_.push_back(std::move(queue));
+}
+
+MessageQueue& ShardSnapshots::queue_of(SnapshotId copy, int32_t id) {
+  MessageQueue* live = contents_.queues.find_object(id);
+  if (live != nullptr && live->has_copy(copy)) return *live;
+  return *std::ranges::find_if(
+      removed_, [&](const MessageQueue& queue) { return queue.header.id == id && queue.has_copy(copy); });
+}
+
+void ShardSnapshots::drop_copies(absl::FunctionRef<bool(SnapshotId, const SpaceCopy&)> is_over) {
+  std::erase_if(copies_, [&](const auto& each) {
+    const auto& [id, copy] = each;
+    if (!is_over(id, copy)) return false;
+    for (const int32_t queue : std::set(copy.queues.begin(), copy.queues.end()))
+      queue_of(id, queue).end_copy(id);
+    return true;
+  });
+  removed_.remove_if(std::not_fn(&MessageQueue::has_copies));
 }
 
 void ShardSnapshots::set_standing(const Origin& node, Standing standing) {
@@ -152,7 +175,7 @@ void ShardSnapshots::set_standing(const Origin& node, Standing standing) {
     if (copy.taker == node && copy.step != Copy::Step::Keep) copy.step = Copy::Step::End;
   }
   if (standing != Standing::Expelled) return;
-  std::erase_if(copies_, [&](const auto& each) { return each.second.taker == node; });
+  drop_copies([&](SnapshotId, const SpaceCopy& copy) { return copy.taker == node; });
   std::erase_if(held_, [&](const Call& call) { return call.from == node; });
 }
 
@@ -174,7 +197,7 @@ bool ShardSnapshots::configure(const SpaceConfig& config, const StepContext& con
 void ShardSnapshots::close(const SpaceRange& spaces) {
   restores_.erase(restores_.lower_bound(spaces.first), restores_.upper_bound(spaces.last));
   // The sweep's removals pass a hold.
-  std::erase_if(copies_, [&](const auto& each) { return spaces.contains(each.second.space); });
+  drop_copies([&](SnapshotId, const SpaceCopy& copy) { return spaces.contains(copy.space); });
 }
 
 template <class Object>

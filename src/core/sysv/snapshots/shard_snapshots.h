@@ -35,7 +35,10 @@ class ShardSnapshots {
   std::vector<Call> release();
 
   CopyStatus run(const Origin& from, const Copy& order, const StepContext& context);
-  Bytes read(const ReadCopy& read) const;
+  Bytes read(const ReadCopy& read);
+
+  // Takes its messages, if a copy has yet to read them.
+  void on_removed(MessageQueue& queue);
 
   // A suspected node's holds end, and an expelled one's copies too.
   void set_standing(const Origin& node, Standing standing);
@@ -45,7 +48,7 @@ class ShardSnapshots {
   Done adopt(const Adopt& order, const StepContext& context);
   void close(const SpaceRange& spaces);
 
-  KS_FIELDS(copies_, restores_, held_)
+  KS_FIELDS(copies_, restores_, held_, removed_)
 
  private:
   struct SpaceCopy {
@@ -54,8 +57,9 @@ class ShardSnapshots {
     Copy::Step step = Copy::Step::End;  // the last, or End if its hold was broken
     std::vector<int32_t> holders;
     std::vector<Bytes> pieces;
+    std::vector<int32_t> queues;  // for each piece after those, the one whose next messages it has
 
-    KS_FIELDS(taker, space, step, holders, pieces)
+    KS_FIELDS(taker, space, step, holders, pieces, queues)
   };
 
   struct Restore {
@@ -67,6 +71,8 @@ class ShardSnapshots {
 
   bool must_wait(const Call& call) const;
   std::vector<snapshot::Record> records_of(const Credentials& who, CopyStatus& status) const;
+  MessageQueue& queue_of(SnapshotId copy, int32_t id);
+  void drop_copies(absl::FunctionRef<bool(SnapshotId, const SpaceCopy&)> is_over);
 
   template <class Object>
   Done adopt_object(ObjectTable<Object>& table, Object object, const snapshot::Identity& identity,
@@ -76,6 +82,7 @@ class ShardSnapshots {
   std::map<SnapshotId, SpaceCopy> copies_;
   std::map<KeySpaceId, Restore> restores_;
   std::vector<Call> held_;
+  std::list<MessageQueue> removed_;
 };
 
 }  // namespace keyspan::sysv

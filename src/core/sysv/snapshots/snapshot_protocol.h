@@ -38,6 +38,7 @@ struct CopyStatus {
 };
 
 // Answered with Done, whose data is an encoded std::vector<snapshot::Record>, or empty if the copy is gone.
+// An object shard's pieces must be read once each, in order.
 struct ReadCopy {
   CallId call = 0;
   SnapshotId id = 0;
