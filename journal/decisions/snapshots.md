@@ -24,7 +24,10 @@ Pages come first because a save can wait for a dying process's last call. Page s
 A shard ends a hold when it suspects the node that asked, and says so in its last answer. That node then starts again.
 
 A first idea for `--unlocked` was to try until no lock is held. But holding the pages stops a job inside its locks, so that would nearly always fail. Instead the homes first hold every `SEM_UNDO` call of processes that have no adjustment, until none has.
-Holders stay free to take more locks, or nested locks would never be given back.
+Holders must be free to take more locks, or nested locks would never be given back.
+
+The first version let each round's holders make any call until the next round. The history test passed at first, and then hung in all of four runs on crowded cores. A holder gave its lock back and joined the line again within the round, so the line never drained.
+Now a home lets a call pass only if its process holds a lock there at that moment, or was already waiting there when another home reported it as a holder.
 
 ## Long queues
 The first version copied a queue's messages in round 4. With 4 million in one queue, the pause was 457 ms. The guess was that the intermediate records cost that, but encoding straight from the queue gave 460 ms.

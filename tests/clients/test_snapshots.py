@@ -127,6 +127,17 @@ def test_undo_is_applied_and_a_held_lock_can_be_waited_for(site, name, folder):
     assert site.listed()[name]["segments"] == 0
 
 
+def test_an_unlocked_instant_comes_among_nested_locks_that_are_never_idle(site, name, folder):
+    job = """@sets = map semget($_, 1, 01600), 1, 2; semctl($_, 0, 16, 1) for @sets; $| = 1; print "\n"; fork; fork;
+        while (1) { semop($sets[$$_[0]], pack('s*', 0, $$_[1], 010000)) or exit for [0, -1], [1, -1], [1, 1], [0, 1] }"""
+    with site.start(name, 0, ["perl", "-e", job]) as program:
+        read_line(program.stdout)
+        for _ in range(3):
+            site.space("snapshot", name, folder, "--unlocked")
+        assert program.poll() is None
+        site.space("remove", name)
+
+
 def test_a_copy_beside_the_original_needs_new_ids(site, name, folder):
     site.space("create", name, "--limit", "msgmni=2")
     queue = site.perl(name, 0, f"{MAKE}; msgsnd(msgget(0x5EED, 0), pack('qa*', 1, 'text'), 0)")

@@ -91,7 +91,7 @@ int MessageQueue::reconfigure(const msqid_ds& wanted, const Credentials& who, co
 }
 
 size_t MessageQueue::begin_copy(SnapshotId id) {
-  copies_.try_emplace(id, last_ticket());
+  copies_.try_emplace(id, next_ticket());
   return held_.bytes + held_.messages * QueueCopy<Message>::kOverhead;
 }
 

@@ -28,6 +28,14 @@ snapshot::Set after_undo(const SemaphoreSet& set) {
   return saved;
 }
 
+absl::btree_set<int32_t> holders_in(const ObjectTable<SemaphoreSet>& sets, KeySpaceId space) {
+  absl::btree_set<int32_t> pids;
+  sets.visit(space, [&](const SemaphoreSet& set) {
+    set.semaphores().visit_holders([&](const Holder& holder) { pids.insert(holder.pid); });
+  });
+  return pids;
+}
+
 snapshot::Queue without_messages(const MessageQueue& queue) {
   const QueueStatus status = queue.totals();
   return {identity_of(queue.header), status.capacity, status.lspid, status.lrpid, status.stime, status.rtime};
@@ -56,7 +64,8 @@ bool ShardSnapshots::must_wait(const Call& call) const {
            if (copy.space != space) return false;
            if (copy.step != Copy::Step::BarLocks)
              return copy.step == Copy::Step::Hold || copy.step == Copy::Step::Keep;
-           return uses_undo(call.request) && !std::ranges::binary_search(copy.holders, call.subject.pid);
+           return uses_undo(call.request) && !std::ranges::binary_search(copy.nesting, call.subject.pid) &&
+                  !holders_in(contents_.sets, space).contains(call.subject.pid);
          });
 }
 
@@ -82,14 +91,18 @@ std::vector<Call> ShardSnapshots::release() {
 }
 
 CopyStatus ShardSnapshots::run(const Origin& from, const Copy& order, const StepContext& context) {
-  CopyStatus status{.was_held = copies_.contains(order.id) && copies_.at(order.id).step == Copy::Step::Hold};
+  const SpaceCopy& last = copies_[order.id];
+  CopyStatus status{.was_held = last.step == Copy::Step::Hold};
+  // One that was not yet waiting here may have given its lock back, and must not take the next.
+  std::vector<int32_t> nesting;
+  std::ranges::set_intersection(order.holders, last.waiting, std::back_inserter(nesting));
   drop_copies([&](SnapshotId id, const SpaceCopy&) { return id == order.id; });
   if (order.step == Copy::Step::End || context.suspects.contains(from)) return {};
-  SpaceCopy& copy = copies_[order.id] = {from, order.who.space, order.step, order.holders};
-  absl::btree_set<int32_t> holders;
-  contents_.sets.visit(copy.space, [&](const SemaphoreSet& set) {
-    set.semaphores().visit_holders([&](const Holder& holder) { holders.insert(holder.pid); });
-  });
+  SpaceCopy& copy = copies_[order.id] = {from, order.who.space, order.step, std::move(nesting)};
+  for (const Call& call : held_) {
+    if (must_wait(call)) copy.waiting.insert(call.subject.pid);
+  }
+  const absl::btree_set<int32_t> holders = holders_in(contents_.sets, copy.space);
   status.holders.assign(holders.begin(), holders.end());
   if (!status.was_held) return status;
   const std::vector<snapshot::Record> records = records_of(order.who, status);

@@ -55,11 +55,12 @@ class ShardSnapshots {
     Origin taker;
     KeySpaceId space = 0;
     Copy::Step step = Copy::Step::End;  // the last, or End if its hold was broken
-    std::vector<int32_t> holders;
+    std::vector<int32_t> nesting;       // pids that waited here while they held a lock elsewhere
+    absl::btree_set<int32_t> waiting;   // pids, as of the last step
     std::vector<Bytes> pieces;
     std::vector<int32_t> queues;  // for each piece after those, the one whose next messages it has
 
-    KS_FIELDS(taker, space, step, holders, pieces, queues)
+    KS_FIELDS(taker, space, step, nesting, waiting, pieces, queues)
   };
 
   struct Restore {
