@@ -45,21 +45,16 @@ class Job {
         queues_(run.options.queues),
         sequences_(run.team.size()),
         pick_set_(run.options.sets) {
-    std::array<unsigned short, kLocksPerSet> free{};
-    free.fill(1);
-    const key_t set_keys = run.first_key() + 1;
-    const key_t queue_keys = set_keys + run.options.sets;
-    for_mine(sets_, [&](int set) {
-      const int id = checked(semget(set_keys + set, kLocksPerSet, IPC_CREAT | IPC_EXCL | 0600), "semget");
-      checked(semctl(id, 0, SETALL, free.data()), "semctl SETALL");
-    });
-    for_mine(queues_, [&](int queue) { checked(msgget(queue_keys + queue, IPC_CREAT | 0600), "msgget"); });
-    run.team.barrier();
-    for (int i = 0; i < std::ssize(sets_); ++i) sets_[i] = checked(semget(set_keys + i, 0, 0), "semget");
-    for (int i = 0; i < std::ssize(queues_); ++i) queues_[i] = checked(msgget(queue_keys + i, 0), "msgget");
-    segment_ = checked(shmget(run.first_key(), sets_.size() * sizeof(Page), IPC_CREAT | 0600), "shmget");
+    const size_t size = sets_.size() * sizeof(Page) + (sets_.size() + queues_.size()) * sizeof(int);
+    segment_ = checked(shmget(run.first_key(), size, IPC_CREAT | 0600), "shmget");
     pages_ = static_cast<Page*>(shmat(segment_, nullptr, 0));
     checked(reinterpret_cast<intptr_t>(pages_), "shmat");
+    // The ids follow the pages. Opening each key in each process is open-storm's subject.
+    int* const ids = reinterpret_cast<int*>(pages_ + sets_.size());
+    if (run.leads()) create_objects(ids);
+    run.team.barrier();
+    std::copy_n(ids, sets_.size(), sets_.begin());
+    std::copy_n(ids + sets_.size(), queues_.size(), queues_.begin());
   }
 
   int clients() const { return run_.team.size() - servers_; }
@@ -133,6 +128,19 @@ class Job {
 
  private:
   static uint64_t weight(int set, int lock) { return fingerprint(uint64_t{kLocksPerSet} * set + lock); }
+
+  void create_objects(int* ids) {
+    constexpr int kFlags = IPC_CREAT | IPC_EXCL | 0600;
+    std::array<unsigned short, kLocksPerSet> free{};
+    free.fill(1);
+    key_t key = run_.first_key();
+    for (int& set : sets_) {
+      set = checked(semget(++key, kLocksPerSet, kFlags), "semget");
+      checked(semctl(set, 0, SETALL, free.data()), "semctl SETALL");
+    }
+    for (int& queue : queues_) queue = checked(msgget(++key, kFlags), "msgget");
+    std::ranges::copy(queues_, std::ranges::copy(sets_, ids).out);
+  }
 
   template <typename Action>
   void for_mine(const std::vector<int>& objects, Action action) const {
