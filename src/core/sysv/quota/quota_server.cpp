@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/check.h"
 #include "base/probe.h"
 
 namespace keyspan::sysv {
@@ -81,9 +82,11 @@ bool QuotaServer::decide(const Applicant& applicant, const Usage& certain, Usage
   const Usage kept{limit_.objects / 4, limit_.units / 4};
   const bool lends = line_.empty() && (bound + cost + loan + kept).fits(limit_) &&
                      std::chrono::abs(context.step.wall - recalled_at_) >= kNoLoansAfterRecall;
-  auto& grants = accounts_[applicant.home].grants;
-  const Grant& grant =
-      grants.try_emplace(applicant.ticket, Grant{applicant.units, lends ? loan : Usage()}).first->second;
+  Account& account = accounts_[applicant.home];
+  const Usage before = account.upper_bound();
+  const Grant offered{applicant.units, lends ? loan : Usage()};
+  const Grant& grant = account.grants.try_emplace(applicant.ticket, offered).first->second;
+  note_change(before, account.upper_bound());
   bound = bound + cost + grant.loan;
   context.tell(applicant.from, applicant.call, Verdict{Verdict::Outcome::Granted, grant.loan});
   return true;
@@ -115,6 +118,7 @@ void QuotaServer::order_count(const StepContext& context) {
 Usage QuotaServer::learn(const Admit& admit) {
   if (accounts_.empty() && !ignorant_) {
     for (ShardId shard = 0; shard < shards_; ++shard) accounts_[shard].quota = standard_loan(limit_, shards_);
+    bound_.reset();
   }
   for (const Tally& tally : admit.tallies) learn(tally);
   if (!admit.recounted) return {};
@@ -126,6 +130,7 @@ void QuotaServer::learn(const Tally& tally) {
   Account& account = accounts_[tally.shard];
   if (std::pair(tally.birth, tally.version) < std::pair(account.birth, account.version)) return;
 
+  const Usage before = account.upper_bound();
   absl::erase_if(account.grants, [&](const auto& grant) {
     const bool open = grant.first > tally.version || std::ranges::binary_search(tally.pending, grant.first);
     return !open || tally.birth != account.birth;
@@ -137,6 +142,7 @@ void QuotaServer::learn(const Tally& tally) {
   account.version = tally.version;
   account.usage = tally.usage;
   account.quota = tally.quota;
+  note_change(before, account.upper_bound());
 }
 
 // Only a lost shard is missing from a recount. It is born again with no quota. Returns what such shards
@@ -154,17 +160,32 @@ Usage QuotaServer::write_off_the_lost(const std::vector<Tally>& recount) {
       held = held + Usage{1, grant.units};
     }
   }
+  bound_.reset();
   return held;
 }
 
-// If every quota is spent.
-Usage QuotaServer::upper_bound() const {
-  Usage bound;
-  for (const auto& [shard, account] : accounts_) {
-    bound = bound + Usage::larger(account.usage, account.quota);
-    for (const auto& [ticket, grant] : account.grants) bound = bound + Usage{1, grant.units} + grant.loan;
-  }
+// If its quota is spent.
+Usage QuotaServer::Account::upper_bound() const {
+  Usage bound = Usage::larger(usage, quota);
+  for (const auto& [ticket, grant] : grants) bound = bound + Usage{1, grant.units} + grant.loan;
   return bound;
+}
+
+Usage QuotaServer::upper_bound() {
+  if (bound_ && !KS_BAD_LUCK("sysv: the quota server checks its sum")) return *bound_;
+  Usage bound;
+  for (const auto& [shard, account] : accounts_) bound = bound + account.upper_bound();
+  KS_CHECK(!bound_ || (bound.fits(*bound_) && bound_->fits(bound)));
+  return bound_.emplace(bound);
+}
+
+// Of one account's bound. Near the limit every creation comes here, and must not cost a sum over all shards.
+void QuotaServer::note_change(const Usage& before, const Usage& after) {
+  if (bound_ && before.fits(after)) {
+    bound_ = *bound_ + Usage{after.objects - before.objects, after.units - before.units};
+  } else {
+    bound_.reset();
+  }
 }
 
 }  // namespace keyspan::sysv

@@ -62,6 +62,8 @@ class QuotaServer {
     Usage quota;
     absl::btree_map<Ticket, Grant> grants;
 
+    Usage upper_bound() const;
+
     KS_FIELDS(birth, version, usage, quota, grants)
   };
 
@@ -83,7 +85,8 @@ class QuotaServer {
   Usage learn(const Admit& admit);
   void learn(const Tally& tally);
   Usage write_off_the_lost(const std::vector<Tally>& recount);
-  Usage upper_bound() const;
+  Usage upper_bound();
+  void note_change(const Usage& before, const Usage& after);
 
   Usage limit_;
   ShardId shards_ = 0;
@@ -91,6 +94,7 @@ class QuotaServer {
   WallTime recalled_at_;
   absl::btree_map<ShardId, Account> accounts_;  // empty until it is first asked
   std::vector<Applicant> line_;                 // the first is away, counting
+  std::optional<Usage> bound_;                  // caches upper_bound(), so it is no part of the state
 };
 
 }  // namespace keyspan::sysv
