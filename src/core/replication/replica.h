@@ -35,6 +35,7 @@ class Replica {
   struct Early {
     absl::InlinedVector<Preview, 1> previews;
     std::optional<Receipt> receipt;
+    bool tail_speaks = false;
   };
 
   struct Kept {
