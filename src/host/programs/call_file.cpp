@@ -4,23 +4,16 @@
 
 #include "os/packet.h"
 #include "os/ptrace.h"
-#include "programs/stamp.h"
 
 namespace keyspan::programs {
 namespace {
 
 constexpr char kName[] = "keyspan-calls";
-constexpr int kCallsOfLoneCaller = 8;  // in a row
-const bool kWarm = !getenv("KS_NOWARM");
 
 }  // namespace
 
 CallFile::CallFile(os::EventLoop& loop, Listener& listener)
-    : Mount(loop),
-      File(*this, kName, FOPEN_NOFLUSH),
-      loop_(loop),
-      listener_(listener),
-      opened_(open(kName, O_RDONLY)) {}
+    : Mount(loop), File(*this, kName, FOPEN_NOFLUSH), listener_(listener), opened_(open(kName, O_RDONLY)) {}
 
 // The program may name a file whose close never returns.
 bool CallFile::send_to(uint32_t user, int pidfd, int socket) {
@@ -41,10 +34,6 @@ void CallFile::on_ioctl(fuse::Request request, const fuse_ioctl_in& ioctl) {
   if (ticket == 0 || ioctl.cmd != ioctl_command(ticket, ioctl.out_size)) return fail(request.id, ENOTTY);
   held_.emplace(request.id, request.thread);
   listener_.on_call({request.id, request.thread, ticket, ioctl.out_size, ioctl.arg});
-  if (std::exchange(last_caller_, request.thread) != request.thread) calls_in_a_row_ = 0;
-  calls_in_a_row_ = std::min(calls_in_a_row_ + 1, kCallsOfLoneCaller);
-  if (kWarm && calls_in_a_row_ == kCallsOfLoneCaller && loop_.polling())
-    warmer_.warm(last_core_of(request.thread));
 }
 
 void CallFile::on_interrupt(fuse::RequestId request) {
@@ -65,7 +54,6 @@ void CallFile::restart(const Ioctl& ioctl) { end(ioctl, os::kRestartUnlessHandle
 
 void CallFile::end(const Ioctl& ioctl, int32_t returned, std::span<const std::byte> output) {
   if (held_.erase(ioctl.request) != 0) answer_ioctl(ioctl.request, returned, output);
-  warmer_.release();
 }
 
 void CallFile::abort() {

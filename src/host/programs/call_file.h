@@ -6,7 +6,6 @@
 #include "base/bytes.h"
 #include "fuse/mount.h"
 #include "os/bounded_call.h"
-#include "os/core_warmer.h"
 
 namespace keyspan::programs {
 
@@ -62,14 +61,10 @@ class CallFile final : fuse::Mount, fuse::File {
   void on_interrupt(fuse::RequestId request) override;
   void end(const Ioctl& ioctl, int32_t returned, std::span<const std::byte> output = {});
 
-  const os::EventLoop& loop_;
   Listener& listener_;
   const os::Fd opened_;
   absl::flat_hash_map<fuse::RequestId, pid_t> held_;
   absl::flat_hash_map<uint32_t, os::BoundedCaller> senders_;  // by user
-  os::CoreWarmer warmer_;
-  pid_t last_caller_ = 0;
-  int calls_in_a_row_ = 0;  // by that thread
   bool aborted_ = false;
 };
 

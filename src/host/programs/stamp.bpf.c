@@ -64,7 +64,6 @@ struct pid {
 struct task_struct {
   unsigned flags;
   unsigned long jobctl;
-  int wake_cpu;
   __u64 start_time;
   struct pid* thread_pid;
   struct hlist_node pid_links[1];
@@ -123,7 +122,6 @@ SEC("raw_tp/none") int read_stamp(void* unused) {
   const struct task_struct* task = find_thread(call.thread);
   if (task == NULL || (BPF_CORE_READ(task, flags) & kExiting) != 0) return 0;
   call.job_control = BPF_CORE_READ(task, jobctl);
-  call.core = BPF_CORE_READ(task, wake_cpu);
   const struct cred* cred = BPF_CORE_READ(task, real_cred);
   mix(BPF_CORE_READ(task, start_time));
   mix(BPF_CORE_READ(cred, uid.val));

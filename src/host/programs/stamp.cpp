@@ -48,8 +48,6 @@ CredentialStamp::CredentialStamp(pid_t host_tid) : host_tid_(host_tid), digest_(
 
 bool CredentialStamp::holds() const { return digest_ != 0 && examine(host_tid_).stamp == digest_; }
 
-int last_core_of(pid_t host_tid) { return static_cast<int>(examine(host_tid).core); }
-
 JobControl job_control_of(pid_t host_tid) {
   constexpr int kStopPending = 17, kTrapStop = 19, kTrapFreeze = 23;  // in linux/sched/jobctl.h
   const auto has = [bits = examine(host_tid).job_control](int bit) { return (bits >> bit & 1) != 0; };

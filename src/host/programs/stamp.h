@@ -35,7 +35,4 @@ struct JobControl {
 };
 JobControl job_control_of(pid_t host_tid);
 
-// Where a thread last ran. For one that has gone, it is any core.
-int last_core_of(pid_t host_tid);
-
 }  // namespace keyspan::programs

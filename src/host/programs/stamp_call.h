@@ -8,7 +8,6 @@ struct StampCall {
   __u32 thread;       // in the agent's pid namespace
   __u64 stamp;        // 0 if there is no such thread, or it is exiting
   __u64 job_control;  // the kernel's JOBCTL_ bits
-  __u32 core;         // where it would next wake
   __u32 inner;        // an id in that thread's pid namespace
   __u32 outer;        // the agent's for the same thread, or 0
 };
