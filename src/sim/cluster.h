@@ -67,6 +67,10 @@ class Cluster {
   // Removal from the map is a failure, unless this was called.
   void allow_removal(NodeId id) { removable_.insert(id); }
 
+  bool is_expelled(const Programs& programs) const {
+    return map().standing({programs.incarnation(), programs.agent().id()}) == Standing::Expelled;
+  }
+
  private:
   bool in(const Group& group, NodeId id) const;
   void watch_calm();

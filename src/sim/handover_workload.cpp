@@ -87,7 +87,11 @@ class HandoverWorkload final : public Workload {
   Task count(Process& process) {
     const int number = random_.below(kCount);
     const Waits& waits = waits_[number];
-    const int64_t ended = waits.begun - std::ranges::count_if(waits.open, &Process::alive);
+    // A silent machine's processes end at its expulsion.
+    const auto lives = [&](const Process* waiter) {
+      return !waiter->is_seen_to_end() && !cluster_.is_expelled(waiter->programs());
+    };
+    const int64_t ended = waits.begun - std::ranges::count_if(waits.open, lives);
     const sysv::Result result = co_await process.call(count_sleepers(id_, number, number == kReaders));
     if (result.value < 0) co_return unexpected(process, "hand-overs: a count", result);
     sim_.require(result.value <= waits.begun - ended,

@@ -109,9 +109,6 @@ void Stage::expect(bool kept, Where where) const {
 
 void Stage::await(const std::function<bool()>& done, Where where) { expect(sim.run_until(done, 60s), where); }
 
-bool Stage::is_expelled(const Process& process) const {
-  const Programs& programs = process.programs();
-  return cluster.map().standing({programs.incarnation(), programs.agent().id()}) == Standing::Expelled;
-}
+bool Stage::is_expelled(const Process& process) const { return cluster.is_expelled(process.programs()); }
 
 }  // namespace keyspan::sim

@@ -102,6 +102,8 @@ class Table final : public Machine {
 
   void handle(const Origin& from, Invoke&& invoke, const StepContext& context) {
     Call call{std::move(invoke), from};
+    if (call.expiry)  // so that no time overflows
+      call.expiry->life = std::clamp(call.expiry->life, Duration(), Duration::max() / 4);
     if (call.interrupted == kAbandoned) return context.reply(call, -kNeverSlept);
     if (const int error = argument_error(call.request, limits_for(call))) return context.reply(call, -error);
     if (std::holds_alternative<SpaceCall>(call.request)) return spaces_.call(call, context);
