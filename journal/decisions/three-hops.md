@@ -76,6 +76,21 @@ Hops in the simulator, with no caller on the chain. Barriers show the others' wa
 Each is now the sum of the calls that must follow one another, at three for a call and four for a hand-over that needs a claim. The ninth hop of 900 ranks [spares the head](barriers-and-long-lines.md).
 In `full-queue-recovers`, seed 1, the backlog of a 50 ms stall lasted two spans of 250 ms where it had lasted three, and the latest visit afterwards was 6 ms late where it had been 11.
 
+`bench/programs/run calls-lock calls-contended calls-barrier --repeats 1 --length 0.6 --nodes 8 --delay-ms 0.5` gave these medians, in round trips. They are single runs on four cores of a busy machine, and the builds also differ by other changes.
+
+| | Before | After |
+|---|---|---|
+| a lone lock and unlock, in three runs | 2.3; 2.6; 2.5 | 2.6; 2.8; 2.7 |
+| a contended lock, with and without `SEM_UNDO` | 1.8; 2.1 | 1.8; 2.0 |
+| barrier with a master | 7.2 | 4.7 |
+| barrier at zero | 9.6 | 5.8 |
+| barrier of neighbours | 6.3 | 4.0 |
+| gates, and a turnstile, for each rank | 2.6; 6.2 | 2.0; 5.7 |
+
+The lone lock was a little slower in each pair, though its hops are the same. We did not find out why. A fourth run, beside other tests, gave 5.4.
+`bench/run handoff-safe` took 573 and 1,114 µs before, and 557 and 967 after, where Redis took 375 to 1,049. That settles nothing, but it is not half. Four hops are the floor while the receiver's node must answer for its message.
+In `bench/run requests` on 6 overloaded nodes, about 0.2% of calls expired, and at most 7 in any 1,000.
+
 ## Tests
 `calls-take-three-hops` and the barrier scenarios count hops. `Expiries`, `WokenSenders`, `Suspects`, `Recounts` and `LateCall` are in unit.sysv. The simulator's watchdog now waits until it can see its victim's end,
 and 14 of 100 seeds catch an end that is shown too early. The twin test no longer excuses any run. The client tests are in `test_held_calls.py` and `test_exits.py`.
@@ -87,3 +102,4 @@ and 14 of 100 seeds catch an end that is shown too early. The twin test no longe
 - An alarm that fires within a call's life can still be followed by a take, and a handler that jumps then loses it. That gap used to be one round trip, and is now a few.
 - An `exec` with no exit word can set `shm_lpid` after a `shmat` that followed it within a millisecond, or during a cut. That is in the row `inexact-statistics`.
 - A sleeper is [parked](held-calls.md) for microseconds at a thaw. By our reading, one that is stopped from outside just then stays in `GETNCNT` for a second.
+- A head moves to a caller that has about ten answered commands in 0.4 s. `test_patterns_under_random_faults` once waited for such a move in vain, with a dozen cores' worth of tests on four. We guess that its calls were too few.
