@@ -64,6 +64,11 @@ One step of the directory commits all the spaces of a snapshot, and the end of t
 
 Beside the imaging job, with 8 workers and a snapshot 0.3 s after the last, the image stayed the kernel's. The job took 12.5 s against 11.2 s alone with strict saves, and 9.1 s against 7.2 s with lazy ones.
 Its 15 plain pauses were 36 to 82 ms, and its 13 with `--unlocked` were 40 to 303 ms.
+A second run, after the fix to `--unlocked`, shared its cores with another cluster. The images were right again, the 36 pauses were 80 to 253 ms, and the job took 26.0 s against 15.0 s, and 22.0 s against 19.6 s.
+
+## Checks
+`tests/clients/test_snapshot_history.py` takes snapshots of a running job through crashes and stalls, restores each, and compares it with the job's history. The simulator has a scenario of the same kind.
+With the page shards' hold taken out, that scenario failed 11 of 20 seeds. With the object shards' hold taken out it failed none, because its workers soon stop at a page. Only unit tests check that hold, so the scenario still needs a worker that makes only calls.
 
 ## What is left
 - Messages that a queue sets aside for a copy are not charged to anyone.
