@@ -56,6 +56,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [A segment's statistics](decisions/segment-statistics.md)
 - [Named POSIX semaphores](decisions/named-semaphores.md)
 - [A claim goes to the whole chain](decisions/claims-to-the-whole-chain.md)
+- [A step that tells nobody anything waits for the next packet](decisions/silent-steps-wait.md)
 - [Unlocking without waiting](decisions/unlock-permits.md)
 - [Barriers, and long lines at a lock](decisions/barriers-and-long-lines.md)
 
@@ -169,6 +170,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [Time to an image on one machine](measurements/time-to-an-image.md)
 - [What each predictor gives](measurements/predictors.md)
 - [What holding calls and exits costs](measurements/cost-of-the-holds.md)
+- [The customer's load with servers and real locks](measurements/requests-and-locks.md)
 - [Checking the promises after the holds](measurements/checking-the-holds.md)
 
 ## Bugs

@@ -13,3 +13,5 @@ When that happened at the first visit to an instruction, the empty code equalled
 ## Fix
 A new entry is always translated. Empty code gives an empty program, so the thread fetches the page. `CodeReader.CodeThatCouldNotBeReadGivesAnEmptyProgram` checks it.
 With seven or eight shortened copies of the fork test on four cores, 3 of 97 runs crashed before the fix, and none of 98 after it.
+
+`bench/run requests` met it too, in 2 of 9 runs with 40 nodes on four cores. An agent also died in one of eight runs with 150 nodes on 32 cores, probably of this, but that run left no log. 0.5.0 has the same code.

@@ -23,7 +23,7 @@ b8277c5 has [held calls](../decisions/held-calls.md), [held exits](../decisions/
 | 2,000 forks and execs | 2.5, 2.6, 2.5 | 2.5, 2.7, 2.5 | | |
 
 **A lone call is 2.3 times slower, and we had expected 1.5.** A toy server had put the loss at 25 µs, and it is 80. Our guess is the wake-up of an idle core, which a polling caller never paid, and which the toy measured on a busy guest.
-That was not checked. Whole programs changed by about a tenth or less, either way. Their set-up takes about 70 ms longer, which fits a first `shmat` that now patches libc's futex calls: a model tester timed that at 12 to 20 ms, against 3 to 4.
+[A test of that guess](requests-and-locks.md#a-lone-call) was inconclusive. Whole programs changed by about a tenth or less, either way. Their set-up takes about 70 ms longer, which fits a first `shmat` that now patches libc's futex calls: a model tester timed that at 12 to 20 ms, against 3 to 4.
 
 ## A fault test that is close to its limit
 
