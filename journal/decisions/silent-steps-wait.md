@@ -1,5 +1,7 @@
 # A step that tells nobody anything waits for the next packet
 
+**Removed.** It gained nothing measurable, and it widened the gap in which two sleepers can change places, which an ordinary move of a head can open too. 134c37f8 has the code.
+
 ## The problem
 Wake-ups are [most of a call's cost](../measurements/requests-and-locks.md). Counted from the code, a message to a blocked receiver wakes agents 13 times. Two of those wake the tail for a step that it answers to nobody:
 the `msgrcv` that goes to sleep, and the claim for which it has already given its receipt.

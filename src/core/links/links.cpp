@@ -18,7 +18,6 @@ constexpr Offset kReportDataPacketsAbove = Flight::kWindow / 4;
 constexpr Duration kReportGapEvery = 10ms;
 constexpr Duration kMeasureEvery = 100ms;
 constexpr Duration kSlowNetwork = 500us;  // a round trip
-constexpr size_t kMostWaiting = 8;        // so that they delay the message that takes them along by little
 constexpr int kUngathered = 3;  // a burst this long leaves at once: a lock's claim, release and next take
 
 static_assert(DataPacket::kOverhead + Flight::kPiece <= kBundleRoom);
@@ -50,29 +49,11 @@ Links::Links(NodeId self, const ClusterMap& map, const Clock& clock, Network& ne
 void Links::send(NodeId to, Lane lane, const Bytes& message) {
   Peer* peer = peers_.find_or_add(to);
   if (peer == nullptr) return;
-  if (lane == Lane::Calls) write_waiting(*peer);
-  write(*peer, lane, message);
-}
-
-void Links::send_with_next(NodeId to, const Bytes& message) {
-  Peer* peer = peers_.find_or_add(to);
-  if (peer == nullptr) return;
-  peer->waiting.push_back(message);
-  if (peer->waiting.size() > kMostWaiting) return write_waiting(*peer);
-  peers_.set_alarm(*peer, clock_.now());
-}
-
-void Links::write_waiting(Peer& peer) {
-  for (const Bytes& message : peer.waiting) write(peer, Lane::Calls, message);
-  peer.waiting.clear();
-}
-
-void Links::write(Peer& peer, Lane lane, const Bytes& message) {
-  Channel& channel = peer.channels[index(lane)];
+  Channel& channel = peer->channels[index(lane)];
   if (channel.out.all_acknowledged()) channel.moved_at = clock_.now();
   channel.out.write(message);
-  peers_.mark_dirty(peer, lane);
-  paths_.watch(peer);
+  peers_.mark_dirty(*peer, lane);
+  paths_.watch(*peer);
 }
 
 void Links::flush() {
@@ -407,7 +388,6 @@ void Links::tick() {
 }
 
 void Links::on_alarm(Peer& peer, Time now) {
-  write_waiting(peer);
   if (!peer.met) peers_.mark_unsent(peer);
   for (Lane lane : kLanes) {
     Channel& channel = peer.channels[index(lane)];

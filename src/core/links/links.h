@@ -33,10 +33,6 @@ class Links final : public NetworkListener {
 
   // Any lane but the council's. Leaves at the next flush(), together with others for the same peer.
   void send(NodeId to, Lane lane, const Bytes& message);
-
-  // As send() on the lane of calls, but it waits up to 20 ms for another message there, to share its packet.
-  void send_with_next(NodeId to, const Bytes& message);
-
   void flush();
   bool needs_flush() const { return peers_.any_dirty() || !owed_receipt_.empty(); }
 
@@ -54,8 +50,6 @@ class Links final : public NetworkListener {
   uint64_t data_packets_aggregated() const { return aggregation_.data_packets_bundled(); }
 
  private:
-  void write(Peer& peer, Lane lane, const Bytes& message);
-  void write_waiting(Peer& peer);
   bool gather(Peer& peer, Lane lane, Time now);
   void measure(Peer& peer, Time now);
   void transmit(Peer& peer, Lane lane, Time now);

@@ -97,24 +97,6 @@ TEST_F(LinksTest, SendsABatchAsOneDataPacketThenGoesQuiet) {
   EXPECT_EQ(ends_.at(2).links.next_deadline(), kNever);
 }
 
-TEST_F(LinksTest, AMessageThatCanWaitSharesTheNextOnesPacket) {
-  meet();
-  ends_.at(1).links.send_with_next(2, Bytes(sent_.emplace_back("first")));
-  EXPECT_FALSE(ends_.at(1).links.needs_flush());
-  send(10);
-  run(2 * step_);
-  EXPECT_TRUE(all_arrived());
-  EXPECT_EQ(packets_, 1);
-}
-
-TEST_F(LinksTest, AMessageThatCanWaitLeavesAloneIfNoneFollows) {
-  meet();
-  ends_.at(1).links.send_with_next(2, Bytes(sent_.emplace_back("alone")));
-  EXPECT_LE(ends_.at(1).links.next_deadline(), now_ + 20ms);
-  run(20ms + 2 * step_);
-  EXPECT_TRUE(all_arrived());
-}
-
 TEST_F(LinksTest, ASteadyStreamCostsThreeReceiptsASecond) {
   meet();
   for (int i = 0; i < 100; ++i) {

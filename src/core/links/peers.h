@@ -73,7 +73,6 @@ struct Peer {
   bool met = false;  // data packets can pass
   bool owed_receipt = false;
   bool watched = false;
-  absl::InlinedVector<Bytes, 2> waiting;  // see Links::send_with_next
   Crowding::Share share;
   NodeId aggregator = kNoNode;  // as it advises
   Time aggregator_until;

@@ -141,8 +141,6 @@ void Node::post(NodeId to, Lane lane, Envelope envelope) {
   const Bytes bytes = encode(envelope, Format::Compact);
   if (lane == Lane::Pages && (bytes.size() > kLargestMiss || KS_BAD_LUCK("node: a small message is bulk")))
     lane = Lane::Bulk;
-  const auto* forward = std::get_if<replication::Forward>(std::get_if<replication::Message>(&envelope.body));
-  if (forward != nullptr && forward->silent) return links_.send_with_next(to, bytes);
   links_.send(to, lane, bytes);
 }
 

@@ -94,7 +94,6 @@ struct Forward {
   ShardId shard = 0;
   Epoch epoch = 0;
   Entry entry;
-  bool silent = false;  // nobody waits to hear of this step, so it may travel with a later message; not sent
 
   KS_FIELDS(shard, epoch, entry)
 };

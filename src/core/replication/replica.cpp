@@ -136,7 +136,6 @@ Replica::Early Replica::apply(const Entry& entry, const Deliver* deliver) {
   } else {
     apply_standing(entry.origin, std::get<Standing>(entry.action), step);
   }
-  step.early.tail_speaks = !step.news.empty();
   if (deliver == nullptr) return std::move(step.early);
 
   std::sort(step.news.begin(), step.news.end());

@@ -35,7 +35,6 @@ class Replica {
   struct Early {
     absl::InlinedVector<Preview, 1> previews;
     std::optional<Receipt> receipt;
-    bool tail_speaks = false;
   };
 
   struct Kept {
