@@ -101,3 +101,7 @@ Intel processors were not tried, nor the way of finding the vector registers tha
 A signal, an I/O error or a file that shrinks can cut a proof short, and so can a debugger or a device that writes private memory.
 Searches and sorts with a counted bound could be proven, but are not. A loop of small reads waits once for each call. [Suitability](../../docs/suitability.md#which-writes-are-fast) lists what stays slow.
 Proven stencils now wait for bytes, not rights: each step saves every page that it wrote.
+
+## A proof that costs more than a guess
+The look-ahead is strong enough to run Perl. A script that wrote one byte to each of 20,000 blank pages was proven exactly, in 27 misses, and took 2.0 to 2.5 s where it had taken 0.14 to 0.28. We noticed because an expected failure about `shm_rss` passed.
+The pacing values each proven page at one wait, but blank pages may be guessed for almost nothing. So a miss that goes on from an open page that came blank now gets no proof. That gave 0.8 to 1.4 s on a busy machine. We did not trace the rest.

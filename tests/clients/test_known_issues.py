@@ -41,10 +41,10 @@ def test_a_reader_outside_sees_no_state_s_during_calls_that_cannot_sleep(cluster
 
 @known("inexact-statistics")
 def test_shm_rss_counts_only_touched_pages(cluster, key):
-    script = """$at = shmat(shmget(0, 1 << 20, 0600), undef, 0); memwrite($at, 'x', $_ * 4096, 1) for 0..99;
+    script = """$at = shmat(shmget(0, 1 << 20, 0600), undef, 0); memread($at, $byte, $_ * 4096, 1) for 0..99;
         $usage = "\\0" x 48; shmctl(0, 14, unpack 'Q', pack 'p', $usage) or die; print unpack 'x16 Q', $usage"""  # SHM_INFO
     alone = os.environ | {"KEYSPAN_SPACE": f"rss{key}"}
-    assert int(cluster.run(0, ["perl", "-MIPC::SysV=shmat,memwrite", "-e", script], env=alone).stdout) == 100
+    assert int(cluster.run(0, ["perl", "-MIPC::SysV=shmat,memread", "-e", script], env=alone).stdout) == 100
 
 
 @known("inexact-statistics")
