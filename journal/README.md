@@ -453,6 +453,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [slow-path-not-relayed](bugs/slow-path-not-relayed.md) | A node on a slow path was expelled, not relayed, when TCP to one peer was blocked |
 | [slow-tree-kill-comes-twice](bugs/slow-tree-kill-comes-twice.md) | A slow walk of the process tree signals the program twice |
 | [slurm-scripts-misname-runs](bugs/slurm-scripts-misname-runs.md) | The Slurm scripts removed a running job's objects, and put tasks in the wrong space |
+| [snapshots-at-a-busy-site](bugs/snapshots-at-a-busy-site.md) | Snapshots failed in ordinary use at a busy site |
 | [space-list-hangs-when-full](bugs/space-list-hangs-when-full.md) | `keyspan space list` gave no answer while a repair found no room |
 | [spared-process-repeats-store](bugs/spared-process-repeats-store.md) | A process that was given up for dead survived, and repeated its store |
 | [spin-livelock](bugs/spin-livelock.md) | A spin lock never reached another node if its holder locked again at once |

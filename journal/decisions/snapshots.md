@@ -76,4 +76,5 @@ With the page shards' hold taken out, that scenario failed 11 of 20 seeds. With 
 - The pause includes saving what the job wrote since round 1, so it grows with a lazy job's rate of writing.
 - A page's lost state is not saved, so one lost page fails the snapshot.
 - Root's defaults and caps are put back just after the commit, not in it. The records for `ftok` stay after an abort.
-- A killed command leaves its parts in the folder until the next snapshot there.
+- A killed command leaves its parts in the folder until the next snapshot there begins.
+- [A later check](../bugs/snapshots-at-a-busy-site.md) left more open.

@@ -2,10 +2,12 @@
 
 import ctypes
 import re
+import signal
 import socket
 import struct
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -224,6 +226,86 @@ def test_a_full_disk_spares_the_earlier_snapshot_and_the_cluster(site, name, fol
         assert not list(folder.glob("keyspan-pages-*"))
     finally:
         subprocess.run(["umount", "--lazy", folder], check=True)
+
+
+def test_the_files_of_a_killed_command_do_not_keep_the_disk_full(site, name, folder):
+    folder.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=3m", "small", folder], check=True)
+    try:
+        site.perl(name, 0, "shmwrite(shmget(1, 1 << 20, 01600), 'y' x (1 << 20), 0, 1 << 20)")
+        site.space("snapshot", name, folder)
+        earlier = set(folder.iterdir())
+
+        def leave_files():
+            (folder / f"{MAIN}.new").touch()
+            (folder / "keyspan-pages-0123456789abcdef").write_bytes(bytes(3 << 19))
+
+        leave_files()
+        assert "there is no space" in refusal(site, "snapshot", "misspelt", folder)
+        assert set(folder.iterdir()) >= earlier
+        leave_files()
+        site.space("snapshot", name, folder)
+    finally:
+        subprocess.run(["umount", "--lazy", folder], check=True)
+
+
+def test_a_restore_can_replace_settings_that_no_longer_fit(site, name, folder, tmp_path):
+    site.space("create", name, "--memory", "300M", "--limit", "msgmnb=1M", user=BOB)
+    queue = site.perl(name, 0, MAKE, user=BOB)
+    site.space("set", name, "--limit", "msgmnb=1K", "--limit", "semmni=7", user=BOB)
+    site.space("snapshot", name, folder, user=BOB)
+    site.space("remove", name)
+    (tmp_path / "small.toml").write_text("memory_mb = 300\n")
+    for small in open_site(3, "--config", tmp_path / "small.toml"):
+        small.space("cap", "--limit", "msgmnb=1M")
+        for options, outcome in [
+            ([], "another quota with --memory"),
+            (["--memory", "none"], "larger than msgmnb"),
+            (["--memory", "1M", "--limit", "msgmnb=2M"], "the owner's cap"),
+            (["--memory", "1M", "--limit", "msgmnb=1M"], f"restored {name}"),
+        ]:
+            assert outcome in restore_once_free(small, folder, *options, user=BOB)
+        space = small.listed()[name]
+        assert (space["quota_bytes"], space["limits"]) == (1 << 20, {"msgmnb": 1 << 20, "semmni": 7})
+        assert small.perl(name, 1, FIND) == queue
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: failed-restore-removes-empty-space")
+def test_a_failed_restore_leaves_an_empty_space_as_it_was(site, name, folder):
+    site.perl(name, 0, MAKE)
+    site.space("snapshot", name, folder)
+    site.space("create", f"{name}b", "--memory", "1M")
+    refusal(site, "restore", folder, "--as", f"{name}b")  # the original has the id
+    assert f"{name}b" in site.listed()
+
+
+def test_a_shutdown_saves_the_spaces_that_remain_while_jobs_begin_and_end(tmp_path):
+    names = [f"job{number}" for number in range(10, 40)]
+    draft = tmp_path / f"all/{MAIN}.new"
+    for old in open_site(3):
+        queue = old.perl(None, 0, MAKE)
+        for name in names:
+            old.space("create", name)
+        with subprocess.Popen(old.words("shutdown", 0, "--save", draft.parent)) as shutdown:
+            # It runs in short spells, and stays stopped once it has listed the spaces and begun to save them.
+            while True:
+                shutdown.send_signal(signal.SIGSTOP)
+                if draft.exists() and b"default" in draft.read_bytes():
+                    break
+                assert shutdown.poll() is None
+                shutdown.send_signal(signal.SIGCONT)
+                time.sleep(0.001)
+            try:
+                for name in names:
+                    old.space("release", name)
+                old.space("create", "late")
+            finally:
+                shutdown.send_signal(signal.SIGCONT)
+            assert shutdown.wait(120) == 0
+    for new in open_site(3):
+        new.space("restore", draft.parent)
+        assert new.perl(None, 0, FIND) == queue
+        assert "late" in new.listed() and names[-1] not in new.listed()
 
 
 def test_a_crash_in_a_restore_leaves_nothing(tmp_path):

@@ -1,6 +1,8 @@
 """Each key space's limits and memory quota, changed while programs run."""
 
 import json
+import socket
+import struct
 import sys
 
 import pytest
@@ -81,6 +83,27 @@ def test_a_hog_cannot_take_the_memory_of_a_quota(site):
         assert hog("kept", verb, 1, 100 * PAGES_PER_MB, 1) == [str(100 * PAGES_PER_MB), "ok"]
     for space in ("hog", "kept"):
         site.space("remove", space)
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: snapshot-takes-jobs-memory")
+def test_a_job_can_replace_its_segment_while_a_snapshot_is_written(site):
+    pages = 120 * PAGES_PER_MB
+
+    def fill():
+        return site.run("stepper", 0, [BIN / "memory_hog", "fill", 1, pages, 1]).stdout.split()
+
+    alone = fill()
+    try:
+        with socket.socket(socket.AF_UNIX) as agent:  # as the command is, while it waits for a slow disk
+            agent.connect(str(site.cluster.directory / "node0/run/snapshots.sock"))
+            request = struct.pack("<II7s??I", 0, 7, b"stepper", False, False, 120)  # an admin::CopySpace
+            agent.sendall(struct.pack("<I", len(request)) + request)
+            agent.recv(1)
+            site.run("stepper", 0, ["ipcrm", "--all"])
+            assert fill() == alone
+    finally:
+        site.space("remove", "stepper")
+        eventually(lambda: all(node["used_bytes"] < 10 * MB for node in site.cluster.status()["memory"].values()))
 
 
 def test_root_sets_defaults_and_caps(site):

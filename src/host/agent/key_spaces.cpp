@@ -55,8 +55,9 @@ std::string explain(const sysv::SpaceCall& call, const sysv::Result& result) {
       return fmt::format("the owner's cap leaves the space {} a {} of at most {}: see `keyspan space cap`",
                          name, obstacle == sysv::kMemory ? "quota" : obstacle, amount);
     case ENOMEM:
-      return fmt::format("the cluster can keep only {} for the space {}: see `keyspan space list`", amount,
-                         name);
+      return fmt::format(
+          "the cluster can keep only {} for the space {}: {}", amount, name,
+          call.verb == Verb::Restore ? "give it another quota with --memory" : "see `keyspan space list`");
     case EDQUOT:
       return fmt::format("the space {} already uses {}, which is over that quota", name, amount);
     case EBUSY:

@@ -2,6 +2,7 @@
 
 #include "cli/commands.h"
 #include "cli/progress.h"
+#include "cli/setting_options.h"
 #include "cli/snapshot.h"
 #include "cli/snapshot_folder.h"
 
@@ -12,6 +13,7 @@ struct Options {
   std::filesystem::path folder;
   std::optional<std::string> only;
   std::optional<std::string> as;
+  SettingOptions settings;
   bool renumber = false;
   bool trust = false;
 };
@@ -30,6 +32,7 @@ Contents read_main_file(const Options& options, const std::function<void(const s
     if (auto* space = std::get_if<snapshot::Space>(&record)) {
       is_chosen = options.only.value_or(space->name) == space->name;
       space->name = options.as.value_or(space->name);
+      space->settings = sysv::changed(space->settings, options.settings.parse());
       if (is_chosen) contents.names.push_back(space->name);
     }
     const bool is_for_root = std::holds_alternative<snapshot::File>(record) ||
@@ -96,6 +99,7 @@ void add_restore(CLI::App& space, const std::shared_ptr<const Target>& target) {
   command->add_option("folder", options->folder, "The snapshot")->required();
   command->add_option("--only", options->only, "Just this space")->check(space_name());
   command->add_option("--as", options->as, "Under this name")->check(space_name());
+  options->settings.add_to(*command, "A quota in place of each saved one; or none");
   command->add_flag("--renumber", options->renumber, "Give an object a new id if another has its old one");
   command->add_flag("--trust", options->trust, "For root: accept files that another user could have written");
   command->callback([target, options] { restore(target->run_dir(), *options); });

@@ -4,6 +4,7 @@
 
 #include <grp.h>
 
+#include <deque>
 #include <iostream>
 
 #include "cli/commands.h"
@@ -130,15 +131,30 @@ SnapshotLink save_cluster(const fs::path& run_dir, const fs::path& folder) {
   policy.at("defaults").get_to(record.defaults);
   policy.at("caps").get_to(record.caps);
   saved.main_file().write(record);
-  std::set<std::string> names;
-  std::string report;
-  for (size_t known = SIZE_MAX;
-       std::exchange(known, names.size()) != names.size();) {  // others may be made meanwhile
-    const Json listed = ask({{"command", "list-spaces"}});
-    for (const Json& space : listed.at("spaces")) {
-      const std::string name = space.at("name");
-      if (names.insert(name).second) report += save_space(link, saved, {name, false, true, kUsualPatience});
+  std::set<std::string> done;
+  const auto list_unsaved = [&] {
+    std::deque<std::string> names;
+    for (const Json listed = ask({{"command", "list-spaces"}}); const Json& space : listed.at("spaces")) {
+      if (std::string name = space.at("name"); !done.contains(name)) names.push_back(std::move(name));
     }
+    return names;
+  };
+  std::string report;
+  // Jobs begin and end meanwhile.
+  for (std::deque<std::string> unsaved = list_unsaved(); !unsaved.empty();) {
+    const std::string name = unsaved.front();
+    unsaved.pop_front();
+    const SnapshotFile::Mark start = saved.main_file().mark();
+    try {
+      report += save_space(link, saved, {name, false, true, kUsualPatience});
+      done.insert(name);
+    } catch (const SnapshotLink::Refusal&) {
+      unsaved = list_unsaved();
+      if (std::ranges::count(unsaved, name) != 0) throw;
+      link.discard_replies();
+      saved.main_file().go_back_to(start);
+    }
+    if (unsaved.empty()) unsaved = list_unsaved();
   }
   saved.commit();
   fmt::print("{}", report);

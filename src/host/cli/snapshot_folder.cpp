@@ -105,6 +105,16 @@ void SnapshotFile::append(Bytes bytes) {
   unsynced_ = 0;
 }
 
+SnapshotFile::Mark SnapshotFile::mark() const {
+  return {os::must(lseek(file_.get(), 0, SEEK_CUR), failure_), records_};
+}
+
+void SnapshotFile::go_back_to(const Mark& mark) {
+  os::must(ftruncate(file_.get(), mark.offset), failure_);
+  os::must(lseek(file_.get(), mark.offset, SEEK_SET), failure_);
+  records_ = mark.records;
+}
+
 void SnapshotFile::finish() {
   write(snapshot::End());
   os::must(fsync(file_.get()), failure_);
@@ -122,13 +132,36 @@ NewSnapshot::NewSnapshot(const fs::path& folder) : folder_(fs::absolute(folder))
                           cannot("write in", folder_)));
   if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK)
     throw std::runtime_error(fmt::format("another snapshot is being written to {:?}", folder_.string()));
-  fs::remove(draft_of(folder_, kMainFile));
+  if (fs::exists(fs::symlink_status(draft_of(folder_, kMainFile)))) remove_unfinished();
   make_file(kMainFile);
   main_file_.emplace(folder_, kMainFile);
 }
 
 NewSnapshot::~NewSnapshot() {
   for (const fs::path& file : files_) unlink(file.c_str());
+}
+
+// What a killed command left may fill the room that this one needs.
+void NewSnapshot::remove_unfinished() {
+  try {
+    std::set<fs::path> named;
+    if (fs::exists(path_of(folder_, kMainFile))) {
+      read_snapshot_file(folder_, kMainFile, true, [&](const snapshot::Record& record) {
+        if (const auto* part = std::get_if<snapshot::Part>(&record))
+          named.insert(path_of(folder_, part->number));
+      });
+    }
+    remove_parts_except(named);
+  } catch (const std::runtime_error& error) {
+    fmt::print(stderr, "keyspan: an unfinished snapshot's files stay for now: {}\n", error.what());
+  }
+  fs::remove(draft_of(folder_, kMainFile));
+}
+
+void NewSnapshot::remove_parts_except(const std::set<fs::path>& kept) const {
+  for (const fs::path& file : fs::directory_iterator(folder_)) {
+    if (file.filename().string().starts_with(kPartPrefix) && !kept.contains(file)) unlink(file.c_str());
+  }
 }
 
 void NewSnapshot::make_file(uint64_t number) {
@@ -158,16 +191,14 @@ uint64_t NewSnapshot::bytes_in_parts() const {
   return bytes;
 }
 
-// The parts of the snapshot before go last, with any that a killed command left.
+// The parts of the snapshot before go last.
 void NewSnapshot::commit() {
   main_file_->finish();
   sync_folder(folder_);
   fs::rename(draft_of(folder_, kMainFile), path_of(folder_, kMainFile));
   const std::set<fs::path> own = std::exchange(files_, {});
   sync_folder(folder_);
-  for (const fs::path& file : fs::directory_iterator(folder_)) {
-    if (file.filename().string().starts_with(kPartPrefix) && !own.contains(file)) unlink(file.c_str());
-  }
+  remove_parts_except(own);
 }
 
 }  // namespace keyspan::cli

@@ -23,6 +23,14 @@ class SnapshotFile {
 
   void write(const snapshot::Record& record) { records_.write(record); }
 
+  // A place between two records. Going back to it drops all that was written since.
+  struct Mark {
+    off_t offset;
+    snapshot::RecordWriter records;
+  };
+  Mark mark() const;
+  void go_back_to(const Mark& mark);
+
   // Returns once it is on the disk.
   void finish();
 
@@ -53,6 +61,8 @@ class NewSnapshot {
 
  private:
   void make_file(uint64_t number);
+  void remove_unfinished();
+  void remove_parts_except(const std::set<std::filesystem::path>& kept) const;
 
   const std::filesystem::path folder_;
   os::Fd lock_;

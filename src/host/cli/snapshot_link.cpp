@@ -52,7 +52,19 @@ admin::SnapshotReply SnapshotLink::ask(const admin::SnapshotRequest& request) {
   return answer;
 }
 
+void SnapshotLink::discard_replies() {
+  for (; !awaited_.empty(); awaited_.pop_back()) receive_reply();
+}
+
 void SnapshotLink::take_one() {
+  admin::SnapshotReply reply = receive_reply();
+  const Take take = std::move(awaited_.front());
+  awaited_.erase(awaited_.begin());
+  if (!reply.error.empty()) throw Refusal(reply.error);
+  take(std::move(reply));
+}
+
+admin::SnapshotReply SnapshotLink::receive_reply() {
   const auto receive = [&](void* data, size_t size) {
     for (size_t done = 0; done < size;) {
       const ssize_t count = recv(socket_.get(), static_cast<char*>(data) + done, size - done, MSG_WAITALL);
@@ -64,11 +76,7 @@ void SnapshotLink::take_one() {
   receive(&size, sizeof size);
   Block block = allocate_block(size);
   receive(block.get(), size);
-  admin::SnapshotReply reply = decode<admin::SnapshotReply>(share(std::move(block), size)).value();
-  if (!reply.error.empty()) throw std::runtime_error(reply.error);
-  const Take take = std::move(awaited_.front());
-  awaited_.erase(awaited_.begin());
-  take(std::move(reply));
+  return decode<admin::SnapshotReply>(share(std::move(block), size)).value();
 }
 
 }  // namespace keyspan::cli

@@ -10,6 +10,11 @@ namespace keyspan::cli {
 // A connection to an agent's socket for snapshots. Its methods throw the agent's errors.
 class SnapshotLink {
  public:
+  // An error that the agent gave. The link is of use again after discard_replies().
+  struct Refusal : std::runtime_error {
+    using runtime_error::runtime_error;
+  };
+
   explicit SnapshotLink(const std::filesystem::path& run_dir);
 
   // `take` gets the reply, during a later call.
@@ -21,7 +26,10 @@ class SnapshotLink {
 
   admin::SnapshotReply ask(const admin::SnapshotRequest& request);
 
+  void discard_replies();
+
  private:
+  admin::SnapshotReply receive_reply();
   void take_one();
 
   os::Fd socket_;

@@ -1,13 +1,13 @@
 // keyspan space: lists, makes, sets, shares and removes key spaces. Any user may; the cluster checks who
 // asks.
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <grp.h>
 #include <pwd.h>
 
 #include "cli/commands.h"
 #include "cli/memory.h"
+#include "cli/setting_options.h"
 #include "cli/snapshot.h"
 #include "cli/table.h"
 #include "cli/target.h"
@@ -26,8 +26,7 @@ struct Options {
   std::string holder;
   std::vector<std::string> users;
   std::vector<std::string> groups;
-  std::optional<std::string> memory;
-  std::vector<std::string> limits;
+  SettingOptions settings;
   bool reset = false;
   bool nobody = false;
   bool if_exists = false;
@@ -52,38 +51,6 @@ uint32_t user_id(const std::string& user) {
 uint32_t group_id(const std::string& name) {
   const group* entry = getgrnam(name.c_str());
   return entry != nullptr ? entry->gr_gid : number_in(name, "group");
-}
-
-// A whole number, perhaps with K, M, G or T for powers of 1,024.
-uint64_t amount_in(const std::string& text) {
-  const size_t unit =
-      text.empty() ? std::string_view::npos : std::string_view("KMGT").find(absl::ascii_toupper(text.back()));
-  const unsigned shift = unit == std::string_view::npos ? 0 : 10 * (unit + 1);
-  uint64_t count = 0;
-  if (!absl::SimpleAtoi(text.substr(0, text.size() - (shift != 0 ? 1 : 0)), &count) ||
-      count > UINT64_MAX >> shift)
-    throw std::runtime_error(
-        fmt::format("{:?} is no amount: give a whole number, perhaps with K, M, G or T", text));
-  return count << shift;
-}
-
-sysv::Overrides settings_in(const Options& options) {
-  sysv::Overrides settings;
-  for (const std::string& limit : options.limits) {
-    const size_t sign = limit.find('=');
-    if (sign == std::string::npos || limit.substr(0, sign) == sysv::kMemory)
-      throw std::runtime_error(fmt::format("{:?} sets no limit: write it like msgmnb=1M", limit));
-    settings[limit.substr(0, sign)] = amount_in(limit.substr(sign + 1));
-  }
-  if (options.memory == "none") {
-    settings[sysv::kMemory] = 0;
-  } else if (options.memory) {
-    settings[sysv::kMemory] = amount_in(*options.memory);
-    if (sysv::quota_of(settings) == 0)
-      throw std::runtime_error("a quota cannot be 0; `--memory none` ends one");
-  }
-  if (const std::string flaw = sysv::flaw_of(settings); !flaw.empty()) throw std::runtime_error(flaw);
-  return settings;
 }
 
 std::string settings_text(const Json& settings) {
@@ -147,7 +114,7 @@ void create(const Options& options) {
   options.ask({{"command", "create-space"},
                {"name", options.name},
                {"holder", options.holder},
-               {"settings", settings_in(options)},
+               {"settings", options.settings.parse()},
                {"owner", options.owner ? user_id(*options.owner) : geteuid()}});
 }
 
@@ -155,7 +122,7 @@ Json change(const Options& options, const char* command) {
   return options.ask({{"command", command},
                       {"name", options.name},
                       {"owner", options.owner ? user_id(*options.owner) : sysv::SitePolicy::kEveryUser},
-                      {"settings", settings_in(options)},
+                      {"settings", options.settings.parse()},
                       {"reset", options.reset}});
 }
 
@@ -213,11 +180,7 @@ void add_space(CLI::App& keyspan) {
   creation->add_option("--owner", options->owner, "For root: whose it is");
   creation->add_option("--holder", options->holder, "For root: hold it in this name, until `release`");
   const auto add_settings = [&](CLI::App* command, const char* memory) {
-    command->add_option("--memory", options->memory, memory)->type_name("SIZE");
-    command->add_option("--limit", options->limits, "A System V limit, such as msgmnb=1M; may be repeated")
-        ->type_name("NAME=VALUE")
-        ->delimiter(',')
-        ->allow_extra_args(false);
+    options->settings.add_to(*command, memory);
     if (command != creation) command->add_flag("--reset", options->reset, "First forget what was set before");
     return command;
   };
