@@ -348,6 +348,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [mpi-misses-free](bugs/mpi-misses-free.md) | MPI libraries did not hear that `free` had unmapped a buffer |
 | [mpich-still-misses-free](bugs/mpich-still-misses-free.md) | A linked UCX still did not hear `free` |
 | [munmap-runs-without-its-mmap](bugs/munmap-runs-without-its-mmap.md) | A library's own `munmap` ran, and its `mmap` did not |
+| [mutex-test-needs-speed](bugs/mutex-test-needs-speed.md) | A test of a mutex in a hot page timed out on a busy host |
 | [musl-name-refused-on-own-node](bugs/musl-name-refused-on-own-node.md) | Two musl processes of one node were refused their own semaphore |
 | [musl-semaphore-splits](bugs/musl-semaphore-splits.md) | musl programs on three nodes each took one named semaphore |
 | [named-semaphore-splits](bugs/named-semaphore-splits.md) | Dynamic programs without the shim each took one named semaphore |

@@ -33,10 +33,14 @@ def prepare(cluster, node, mode):
     return run
 
 
-def finish(cluster, programs):
+def end(programs):
     for program in programs:
         program.stdin.close()
     assert [program.wait(timeout=60) for program in programs] == [0] * len(programs)
+
+
+def finish(cluster, programs):
+    end(programs)
     added = [int(program.stdout.read()) for program in programs]
     assert int(cluster.run(0, [PROGRAM, "total"]).stdout) == sum(added)
     return added
@@ -184,8 +188,21 @@ def test_a_critical_section_takes_one_remote_exec(cluster, crowd, mode):
 
 
 def test_a_mutex_in_a_pinned_page_wakes_its_sleepers(cluster, crowd):
-    lockers = [start(cluster, node, "mutex") for node in [2, 3, 3, 4, 4]]
-    await_remote_execs(cluster, 4, 500)
+    def counted(name):
+        return cluster.ask_agent(4, "activity")["counters"][name]
+
+    # On a busy host the lockers queue up, and their sleeps unpin the page. New ones then take their place.
+    lockers = []
+    for _ in range(100):
+        await_remote_execs(cluster, 0, 100)
+        time.sleep(1)  # After a shorter pin, the wait for the next one doubles.
+        moving = counted("page_misses") + 100
+        lockers += [start(cluster, node, "mutex") for node in [2, 3, 3, 4, 4]]
+        eventually(lambda: counted("page_visits") >= 500 or counted("page_misses") >= moving)
+        end(lockers)
+        if counted("page_visits") >= 500:
+            break
+    assert counted("page_visits") >= 500
     finish(cluster, [*crowd, *lockers])
 
 
