@@ -178,11 +178,11 @@ def watch_holders(run, objects, draw, done):
                 count = observer(question)
                 assert holder("True") and count == 1, question
             holder.kill()
-            if not neighbour.runs(f"semctl({objects.set}, GETVAL) >= 0"):
-                # Its machine has crashed, and such a machine's processes end at its expulsion.
+            # The observer asks first, since a call from the holder's node would give a late undo time to arrive.
+            if late := [question for question in draw.sample(objects.questions(), 4) if observer(question) != 0]:
+                # Its machine must have crashed. Such a machine's processes end at its expulsion.
+                assert not neighbour.runs(f"semctl({objects.set}, GETVAL) >= 0"), late
                 wait_for("the end of a crashed holder", lambda: not any(map(observer, objects.questions())))
-            for question in draw.sample(objects.questions(), 4):
-                assert observer(question) == 0, question
             deaths += 1
     return deaths
 

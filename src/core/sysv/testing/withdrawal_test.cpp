@@ -229,6 +229,41 @@ TEST_F(Withdrawal, OneWhoseThreadStopsWhileItWaitsForItsSaveDoesNothing) {
   EXPECT_EQ(value(), 0);
 }
 
+TEST_F(Withdrawal, ACallThatHasNotLeftItsDeadThreadsNodeDoesNothing) {
+  c.node(1).saving = Saving::First;
+  c.exit(semop(1, +1));
+  ASSERT_TRUE(kill_and_see(c, semop(1, +1)));
+  c.settle();
+  EXPECT_EQ(value(), 0);
+}
+
+TEST_F(Withdrawal, AWokenSenderKeepsItsPlaceBeforeWhatFollowsItsEnd) {
+  c.call(0, resize_queue(queue, 8));
+  c.call(0, Send{queue, 1, Bytes("12345678"), 0});
+  Thread& sender = c.call(1, Send{queue, 1, Bytes("woken"), 0});
+  TestCluster::Node& node = c.node(1);
+  node.silent = true;
+  c.call(2, Receive{queue, 0, 9, 0});
+  const ShardId home = shard_of_id(c.settings, queue);
+  node.caller.on_notice(home, node.notices.extract(home).mapped().front());
+  c.kill(sender, [&] { c.begin(c.spawn(0), Send{queue, 1, Bytes("end"), 0}); });
+  c.settle();
+  node.silent = false;
+  c.settle();
+  for (const int size : {5, 3}) EXPECT_EQ(c.call(2, Receive{queue, 0, 9, IPC_NOWAIT}).value(), size);
+}
+
+TEST_F(Withdrawal, ASegmentsRemovalFollowsNoLaterAttach) {
+  const int32_t segment = make(c, Kind::Segment, 1);
+  Thread& attacher = c.spawn(0);
+  c.node(1).silent = true;
+  c.kill(c.call(1, control(Kind::Segment, segment, IPC_RMID)), [&] { c.begin(attacher, Attach{segment}); });
+  c.settle();
+  c.node(1).silent = false;
+  c.settle();
+  EXPECT_EQ(attacher.value(), -EINVAL);
+}
+
 class Expiries : public Withdrawal {
  protected:
   // The call is held up by a cut, during which another node makes one.
@@ -259,6 +294,18 @@ TEST_F(Expiries, ADelayedCallTakesWhatCameLaterOnlyIfNoHandlerIsDue) {
     EXPECT_GE(overtake(late, later, false).value(), 0);
     EXPECT_TRUE(overtake(late, later, true).result.value().restarts);
     EXPECT_GE(c.call(2, late).value(), 0);
+  }
+}
+
+TEST_F(Expiries, AReceiveThatArrivesAfterItsThreadsEndTakesNothing) {
+  for (const int flags : {0, IPC_NOWAIT}) {
+    c.node(1).silent = true;
+    c.exit(c.call(1, Receive{queue, 0, 9, flags}));
+    c.call(0, Send{queue, 1, Bytes("later"), 0});
+    c.pass(20ms);
+    c.node(1).silent = false;
+    c.settle();
+    ASSERT_EQ(c.call(2, Receive{queue, 0, 9, IPC_NOWAIT}).value(), 5);
   }
 }
 
