@@ -71,7 +71,7 @@ A child with a segment asks for a slot as it starts, to get its word. So does a 
 
 ## What is left
 - **end-passes-pinned-page.** A process that was let go shows its end by `waitpid` or a closed file before the page is saved. For its own pin no order can avoid that, since the save needs those files closed. For another's pin it could, if the kernel named the owner.
-- **bare-exit-holds-others.** A process with no word waits at the gate. That is a static one that has made no call since its `exec`, or since a `fork` that was not glibc's, one whose calling threads have all ended,
+- **bare-exit-holds-others.** A process with no word waits at the gate. That is a static one that has made no call since its `exec`, any that has made none since a fork other than glibc's `fork`, one whose calling threads have all ended,
   and one that has called `mlockall`, has its own seccomp filter, or has a robust list that is not glibc's.
 - In the probes, Linux 6.12 and earlier dropped the record of a last thread that was killed just as it began to exit by itself. If no other thread has a word, that end is not held, and the agent hears of it from the pidfd.
 - An `exec` from a thread with no word is not held. The home's [recount](three-hops.md#mappings) covers it, but for `shm_lpid`.

@@ -270,6 +270,19 @@ def test_an_exec_that_is_not_held_goes_before_a_later_attach(world, field):
     assert seen == (0, 1 if field == "nattch" else world.observer.pid)
 
 
+@LATE_PID
+def test_an_unmapping_is_counted_before_its_thread_is_seen_to_stop(world):
+    id = world.segment()
+    page = world.victim(f"libc.shmat({id}, None, 0)")
+    maps = Path(f"/proc/{world.victim.host_pid}/maps")
+    with world.slow(seconds=0.5):
+        world.victim.begin(f"libc.munmap(ctypes.c_long({page}), 4096)")
+        eventually(lambda: f"{page:x}-" not in maps.read_text())
+        world.victim.stop()
+        assert world.observer(f"shmat({id})") == 0
+    assert world.observer(f"last_pid({id})") == world.observer.pid
+
+
 def test_a_program_cannot_turn_off_the_accounting_that_holds_exits(world):
     assert world.victim("outcome(libc.acct(None))") == "EPERM"
 
