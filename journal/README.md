@@ -459,6 +459,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [spared-process-repeats-store](bugs/spared-process-repeats-store.md) | A process that was given up for dead survived, and repeated its store |
 | [spin-livelock](bugs/spin-livelock.md) | A spin lock never reached another node if its holder locked again at once |
 | [spin-lock-out-of-order](bugs/spin-lock-out-of-order.md) | A spin lock behind a global pointer no longer passed in order |
+| [spread-output](bugs/spread-output.md) | A spread worker's output came late, torn or not at all |
 | [stack-flag-fools-proof](bugs/stack-flag-fools-proof.md) | A stop flag on the stack was taken for a constant, so a crash lost pages that a loop never reached |
 | [stale-after-accept-loss](bugs/stale-after-accept-loss.md) | A node that was behind with the map read old data after a recovery |
 | [stale-call-follows-claim](bugs/stale-call-follows-claim.md) | A slow agent carried out a stopped thread's call |

@@ -39,6 +39,7 @@ Each guest has its own cgroup, which the runner kills when the stand-in has gone
 
 ## Files
 - **Output** goes through a pipe of one page, so each piece ends where a write did, and the stand-in writes each piece whole. That keeps `PIPE_BUF`, and a log that all workers share keeps its one offset.
+  Regular files have since got [larger pieces, and calls wait for output](../bugs/spread-output.md).
 - **Input that others share must not be read ahead.** Every worker inherits its master's terminal, and many keep the reading end of their own result pipe. We first had the pipe send SIGIO as its reader goes to sleep, as we remembered Linux doing.
   The test hung on Linux 7.3, and we did not look for the cause. The runner now reads `/proc/TID/syscall`, after 1 ms at first and then up to every 128 ms.
 - **A shared offset cannot be carried.** Copying it is silently wrong for workers that write in turn, and writing it back at the end helps only those that never overlap. So such a worker stays.

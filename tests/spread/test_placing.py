@@ -1,6 +1,7 @@
 """Where workers go, why some stay, and what `keyspan ps` shows."""
 
 import collections
+import ctypes
 import json
 import os
 import shutil
@@ -124,3 +125,16 @@ def test_root_can_confine_users_to_their_slurm_jobs(folder):
     finally:
         subprocess.run(["umount", "--lazy", "/run"], check=True)
     assert places(folder) == ["home", "home", "away"]
+
+
+def test_a_worker_does_not_get_its_agents_keyring(folder):
+    syscall, add_key, keyctl = ctypes.CDLL(None).syscall, 248, 250
+    if syscall(keyctl, 1, None) < 0:  # joins a new session keyring
+        pytest.skip("no keyrings")
+    key = syscall(add_key, b"user", b"test", b"text", 4, -3)
+    with SpreadCluster(nodes=3) as cluster:
+        assert syscall(keyctl, 11, key, None, 0) == 4  # reads its size
+        syscall(keyctl, 1, None)
+        look = f"say(libc.syscall({keyctl}, 11, {key}, None, 0))"
+        done = cluster.job(AS_USER + master(f"{look}; wait(start({look!r}))"), nodes="node1")
+    assert (done.stdout, places(folder)) == ("-1\n-1\n", ["away"])

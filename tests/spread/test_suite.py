@@ -112,6 +112,19 @@ def test_no_worker_outlives_the_node_that_started_it(folder):
         eventually(lambda: set(living_in(folder)) <= set(others))
 
 
+def test_a_worker_that_waits_for_its_output_dies_with_its_origin(folder):
+    with SpreadCluster(nodes=4) as cluster:
+        others = living_in(folder)
+        job = master("""
+            start_ready("gate = libc.semget(0, 1, 0o600); ready()\\nwhile True: say(); semop(gate, 0)",
+                        lambda log=os.open("log", os.O_WRONLY | os.O_CREAT): os.dup2(log, 1))
+            say("up"); pause()
+        """)
+        assert cluster.start_job(job, "--nodes", "node3").stdout.readline() == "up\n"
+        cluster.drill("crash", 0)
+        eventually(lambda: set(living_in(folder)) <= set(others))
+
+
 def test_no_worker_outlives_its_job(cluster, folder):
     """As a scheduler ends one: it kills what it has on its own machine."""
     assert cluster.start_job(FAMILIES, "--nodes", "node[1-3]").stdout.readline() == "up\n"

@@ -7,6 +7,7 @@
 
 #include "abi/marshal.h"
 #include "os/pidfd.h"
+#include "os/proc.h"
 #include "programs/request.h"
 #include "programs/user_namespace.h"
 #include "sysv/rules.h"
@@ -21,6 +22,15 @@ constexpr Duration kLongestReturning = 5ms;
 constexpr size_t kMostOverflows = 4;
 
 bool exists(const Thread& thread) { return tgkill(thread.process.host_pid, thread.host_tid, 0) == 0; }
+
+bool may_announce(Op op) {
+  return (op >= Op::Semctl && op <= Op::Msgsnd) || op == Op::Kill || op == Op::Sigqueue;
+}
+
+bool is_halting(const Thread& thread) {
+  const Disturbance why = find_disturbance(thread.host_tid);
+  return why == Disturbance::Death || why == Disturbance::Stop;
+}
 
 }  // namespace
 
@@ -143,9 +153,19 @@ bool Dispatcher::take(const Ioctl& ioctl, Time now) {
   } else if (!rejoin(*thread, ioctl)) {
     precedence_.note(*thread, now);
     if (thread->call || precedence_.holds(*thread, thread->slot->began.load(), now)) return false;
-    start(*thread, ioctl, now);
+    const bool passes = passes_gate(*thread);
+    const bool gives_up = thread->turn != 0 && (passes || ioctl.interrupted) && is_halting(*thread);
+    if (!passes && !gives_up) return false;
+    thread->turn = 0;
+    gives_up ? call_file_.answer(ioctl, kResubmit) : start(*thread, ioctl, now);
   }
   return true;
+}
+
+bool Dispatcher::passes_gate(Thread& thread) {
+  if (!gate_ || !may_announce(thread.slot->frame.op)) return true;
+  if (thread.cgroup.empty()) thread.cgroup = os::read_proc(thread.host_tid, "cgroup");
+  return gate_(thread.cgroup, thread.turn);
 }
 
 // A held thread cannot change its credentials. False, once dismissed, if its id has gone to another.

@@ -42,6 +42,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   void set_device_finder(DeviceFinder finder) { find_device_ = std::move(finder); }
   void set_signal_router(SignalRouter router) { route_signal_ = std::move(router); }
   void set_pager(PagerCall pager) { ask_pager_ = std::move(pager); }
+  void set_gate(CallGate gate) { gate_ = std::move(gate); }
   const UsersCallStats& stats() const { return stats_; }
   void observe_waits(WaitObserver* observer);
   void visit_threads(WaitVisitor visit) const;
@@ -88,6 +89,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   void take_arrivals(Time now);
   bool take(const Ioctl& ioctl, Time now);  // false if it must wait
   bool renew_rights(Thread& thread);
+  bool passes_gate(Thread& thread);
   void start(Thread& thread, const Ioctl& ioctl, Time now);
   void find_device(Thread& thread, const Frame& frame);
   void ask_pager(Thread& thread);
@@ -114,6 +116,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   SignalRouter route_signal_;
   DeviceFinder find_device_;
   PagerCall ask_pager_;
+  CallGate gate_;
 
   ThreadTable thread_table_;
   absl::flat_hash_map<sysv::CallId, Thread*> calls_;

@@ -245,6 +245,7 @@ void Server::set_device_finder(DeviceFinder finder) {
 }
 
 void Server::set_pager(PagerCall pager) { parts_->dispatcher.set_pager(std::move(pager)); }
+void Server::set_gate(CallGate gate) { parts_->dispatcher.set_gate(std::move(gate)); }
 void Server::let_calls_go() { parts_->dispatcher.let_go(); }
 
 void Server::set_signal_router(SignalRouter router) {

@@ -98,6 +98,10 @@ using DeviceFinder = std::function<void(pid_t host_tid, const devices::Name&, ui
 using PagerCall =
     std::function<void(uint32_t user, const pager::Request&, std::function<void(int error)> done)>;
 
+// Whether a thread of a cgroup may now make a call that can announce its work. It is asked again until it
+// says so, with the same `turn`, which is 0 at first.
+using CallGate = std::function<bool(const std::string& cgroup, uint64_t& turn)>;
+
 // Serves the programs of one incarnation: takes calls from their slots to the Caller, and follows their
 // lives. It adds itself to the loop as a task. The calling thread must be in the node's IPC namespace.
 // The Caller must not deliver a result once the server is destroyed.
@@ -177,6 +181,7 @@ class Server {
 
   void set_device_finder(DeviceFinder finder);
   void set_pager(PagerCall pager);
+  void set_gate(CallGate gate);
 
   // For programs that have been killed, and whose calls can no longer be settled.
   void let_calls_go();

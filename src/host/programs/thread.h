@@ -71,6 +71,8 @@ struct Thread {
   bool uses_objects = false;   // a shell has a slot too, for its stat and wait
   bool has_undo_list = false;  // of its own
   uint64_t last_intent = 0;    // see Precedence
+  uint64_t turn = 0;           // see CallGate
+  std::string cgroup;          // read when the gate first needs it
   std::optional<Call> call;
   std::optional<Unclaimed> unclaimed;
   std::vector<Overflow> overflows;  // more than one if handlers make calls

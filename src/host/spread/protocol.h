@@ -21,6 +21,11 @@ namespace keyspan::spread {
 inline constexpr char kSpreadSocket[] = "spread.sock";  // in the run directory
 inline constexpr size_t kMostFiles = 64;                // open in one worker as it starts
 
+// A runner's descriptors, by which its agent sees that a Sync is due. The first is an epoll of the worker's
+// output pipes. The second is an eventfd, which the runner raises before it reads one.
+inline constexpr int kUnreadOutput = 3;
+inline constexpr int kReadOutput = 4;
+
 // The value of a SIGCONT by which the agent wakes a stand-in whose worker runs again.
 inline constexpr int kOwnContinue = 0x6b73'636f;
 
@@ -47,12 +52,13 @@ struct OpenFile {
   std::vector<int32_t> descriptors;
   int32_t flags = 0;
   bool is_standard_error = false;  // see os/standard_error.h
+  bool is_regular = false;
   std::string path;
   FileId id;
   int64_t offset = 0;
 
   bool is_input() const { return way == Way::Input || way == Way::InputOnDemand; }
-  KS_FIELDS(way, descriptors, flags, is_standard_error, path, id, offset)
+  KS_FIELDS(way, descriptors, flags, is_standard_error, is_regular, path, id, offset)
 };
 
 // What the worker may do. The origin's agent has this from the kernel, and overwrites the stand-in's.
@@ -98,6 +104,13 @@ struct Launch {
 
   KS_FIELDS(plan, obstacle, rights, program, program_size, program_time, arguments, environment, folder,
             folder_id, files, umask, persona, blocked, ignored, parent, group, session, witness)
+};
+
+// From the runner to its own agent, before the worker runs.
+struct Entered {
+  std::string cgroup;  // as in /proc/PID/cgroup
+
+  KS_FIELDS(cgroup)
 };
 
 struct Started {
@@ -170,6 +183,14 @@ struct Flush {
   KS_NO_FIELDS
 };
 
+// From the host's agent. The runner sends it on after the output that the worker has written, and the
+// stand-in sends it back once that is in its files, unless they are full.
+struct Sync {
+  uint64_t number = 0;
+
+  KS_FIELDS(number)
+};
+
 // The stand-in's parent has ended.
 struct Adopted {
   int32_t parent = 0;
@@ -205,6 +226,6 @@ struct Abandoned {
 };
 
 using Message = std::variant<Launch, Started, Refused, Data, Flow, Signal, Kill, Done, Flush, Adopted,
-                             Stopped, Ended, Taken, Abandoned>;
+                             Stopped, Ended, Taken, Abandoned, Sync, Entered>;
 
 }  // namespace keyspan::spread

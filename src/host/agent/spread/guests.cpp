@@ -1,6 +1,8 @@
 #include "agent/spread/guests.h"
 
+#include <poll.h>
 #include <spawn.h>
+#include <sys/eventfd.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 
@@ -19,6 +21,7 @@ constexpr Duration kLookInterval = 10ms;
 
 // Each runner ends once it finds its channel closed.
 Guests::~Guests() {
+  context_.server.set_gate(nullptr);
   std::vector<pid_t> pids;
   pids.reserve(runners_.size());
   for (const auto& [pid, runner] : runners_) pids.push_back(pid);
@@ -41,6 +44,7 @@ void Guests::on_message(const Origin& origin, const WorkerMessage& whole, const 
   guest.taken += whole.cost();
   if (guest.taken >= kTakenAtATime) report(key, spread::Taken{std::exchange(guest.taken, 0)});
   if (const auto* signal = std::get_if<spread::Signal>(&message)) return deliver(key, *signal);
+  if (const auto* sync = std::get_if<spread::Sync>(&message)) return void(guest.syncs_back = sync->number);
   if (std::holds_alternative<spread::Abandoned>(message))
     return void(shutdown(guest.channel->socket(), SHUT_WR));
   if (const auto* adopted = std::get_if<spread::Adopted>(&message)) guest.parent = adopted->parent;
@@ -58,20 +62,41 @@ void Guests::start(const Key& key, const spread::Launch& launch) {
   }
   try {
     context_.show_to_shims();
+    context_.server.set_gate(std::bind_front(&Guests::has_output_arrived, this));
     Guest& guest = guests_[key];
     guest.pid = launch.rights.pid;
     guest.parent = launch.parent;
     guest.uid = launch.rights.uid;
     guest.place = std::move(place);
     guest.permit = context_.server.allow_pid(guest.pid);
-    guest.channel.emplace(context_.loop, start_runner(), [this, key] { on_readable(key); });
+    guest.channel.emplace(context_.loop, start_runner(guest), [this, key] { on_readable(key); });
   } catch (const std::exception& error) {
     guests_.erase(key);
     report(key, spread::Refused{error.what()});
   }
 }
 
-os::Fd Guests::start_runner() {
+// Whoever hears from a worker must find what it has written before. The runner raises the second descriptor
+// before it empties the first, so they are looked at in this order.
+bool Guests::has_output_arrived(const std::string& cgroup, uint64_t& sync) {
+  const auto found =
+      std::ranges::find_if(guests_, [&](const auto& entry) { return entry.second.cgroup == cgroup; });
+  if (found == guests_.end() || !found->second.channel) return true;
+  Guest& guest = found->second;
+  if (sync == 0) {
+    std::array<pollfd, 2> signs{{{guest.unread_output.get(), POLLIN}, {guest.read_output.get(), POLLIN}}};
+    if (eventfd_t reads = 0; ::poll(signs.data(), signs.size(), 0) != 0) {
+      eventfd_read(guest.read_output.get(), &reads);
+      guest.channel->send(spread::Sync{++guest.syncs_sent});
+    }
+    if (guest.syncs_back < guest.syncs_sent) sync = guest.syncs_sent;
+  }
+  return guest.syncs_back >= sync;
+}
+
+os::Fd Guests::start_runner(Guest& guest) {
+  guest.unread_output = os::Fd(os::must(epoll_create1(EPOLL_CLOEXEC), "cannot make an epoll"));
+  guest.read_output = os::Fd(os::must(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot make an eventfd"));
   std::array<int, 2> ends{};
   os::must(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "cannot make a socket");
   os::Fd ours(ends[0]);
@@ -83,6 +108,8 @@ os::Fd Guests::start_runner() {
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_adddup2(&actions, theirs.get(), STDIN_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, guest.unread_output.get(), spread::kUnreadOutput);
+  posix_spawn_file_actions_adddup2(&actions, guest.read_output.get(), spread::kReadOutput);
   pid_t pid = 0;
   const int error = posix_spawn(&pid, words[0], &actions, nullptr, words.data(), &words.back());
   posix_spawn_file_actions_destroy(&actions);
@@ -107,6 +134,10 @@ void Guests::on_readable(Key key) {
     if (!message) return;
     if (std::holds_alternative<spread::Done>(*message)) {
       context_.server.settle_signal(guest.pid, guest.signal, [this, key, message] { report(key, *message); });
+      continue;
+    }
+    if (const auto* entered = std::get_if<spread::Entered>(&*message)) {
+      guest.cgroup = entered->cgroup;
       continue;
     }
     report(key, *message);

@@ -41,6 +41,11 @@ class Guests {
     std::shared_ptr<void> permit;  // for its pid
     uint64_t taken = 0;
     int32_t signal = 0;  // that the runner is sending
+    std::string cgroup;
+    os::Fd unread_output;  // see spread::kUnreadOutput
+    os::Fd read_output;
+    uint64_t syncs_sent = 0;
+    uint64_t syncs_back = 0;
   };
 
   struct Runner {
@@ -49,7 +54,8 @@ class Guests {
   };
 
   void start(const Key& key, const spread::Launch& launch);
-  os::Fd start_runner();
+  os::Fd start_runner(Guest& guest);
+  bool has_output_arrived(const std::string& cgroup, uint64_t& sync);
   void on_readable(Key key);
   void deliver(const Key& key, const spread::Signal& signal);
   void report(const Key& key, const spread::Message& message) const;

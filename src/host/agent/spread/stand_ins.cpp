@@ -78,7 +78,8 @@ void StandIns::on_request(Worker& worker, spread::Message& message) {
   if (auto* launch = std::get_if<spread::Launch>(&message)) {
     if (!std::exchange(worker.has_asked, true)) on_launch(worker, std::move(*launch));
   } else if (std::holds_alternative<spread::Data>(message) || std::holds_alternative<spread::Flow>(message) ||
-             std::holds_alternative<spread::Adopted>(message)) {
+             std::holds_alternative<spread::Adopted>(message) ||
+             std::holds_alternative<spread::Sync>(message)) {
     post(worker, message);
   } else {
     on_signal_request(worker, message);

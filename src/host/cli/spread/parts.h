@@ -2,6 +2,7 @@
 
 // keyspan-spread: the two ends of a worker that runs on another node. See spread/protocol.h.
 
+#include <fcntl.h>
 #include <sys/types.h>
 
 #include "cli/enter/enter.h"
@@ -19,6 +20,9 @@ void run_guest(const char* run_dir, bool needs_allocation);
 // Fills in what the calling process would pass on through an exec. Throws what cannot be carried.
 void survey_process(Launch& launch);
 std::vector<OpenFile> survey_files(const Plan& plan);
+
+// The flags of a pipe that takes the place of a regular file. Packet mode shows where each write ends.
+inline constexpr int kFilePipeFlags = O_DIRECT | O_APPEND;
 
 // For rt_sigaction. libc's own function passes over the two signals that it keeps for itself.
 struct KernelAction {

@@ -5,6 +5,8 @@
 #include <grp.h>
 #include <linux/sched.h>
 #include <sched.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
@@ -78,7 +80,7 @@ class Runner {
 
   Channel& channel_;
   Launch& launch_;
-  Streams streams_{channel_};
+  Streams streams_{channel_, [] { eventfd_write(kReadOutput, 1); }};
   Demand demand_{channel_, streams_};
   tracer::Guest& guest_ = tracer::make_guest();
   enter::Admission admission_;
@@ -89,6 +91,7 @@ class Runner {
   fs::path mark_;
   pid_t worker_ = 0;
   std::optional<int> status_;
+  std::optional<Sync> sync_due_;
 };
 
 Runner::~Runner() {
@@ -145,6 +148,7 @@ void Runner::start(const char* run_dir) {
   if (launch_.group == rights.pid) guest_.group.here = worker_;
   if (launch_.session != rights.pid)
     os::must(setpgid(worker_, guest_.group.here), "cannot set its process group");
+  channel_.send(Entered{os::read_proc(worker_, "cgroup")});
   send(report_.get(), "", 1, MSG_NOSIGNAL);
 }
 
@@ -163,8 +167,9 @@ std::vector<os::Fd> Runner::make_pipes() {
       streams_.add_sink(stream, os::Fd(ends[1]));
       if (file.way == OpenFile::Way::InputOnDemand) demand_.add(stream);
     } else {
-      fcntl(ends[0], F_SETPIPE_SZ, PIPE_BUF);  // so that each piece ends where a write did
-      streams_.add_source(stream, os::Fd(ends[0]));
+      epoll_event readable{EPOLLIN};
+      os::must(epoll_ctl(kUnreadOutput, EPOLL_CTL_ADD, ends[0], &readable), "cannot watch a pipe");
+      streams_.add_output(stream, os::Fd(ends[0]), file.is_regular);
     }
   }
   return workers_ends;
@@ -184,6 +189,10 @@ void Runner::serve() {
     }
     while (std::optional<Message> message = channel_.receive()) on_message(*message);
     if (report_) continue;
+    if (sync_due_) {
+      streams_.catch_up();
+      channel_.send(*std::exchange(sync_due_, std::nullopt));
+    }
     const bool had_ended = status_.has_value();
     if (watched[1].revents != 0) reap();
     if (!status_) continue;
@@ -208,6 +217,7 @@ bool Runner::read_report() {
 void Runner::on_message(Message& message) {
   if (const auto* data = std::get_if<Data>(&message)) demand_.on_data(data->stream);
   streams_.on_message(message);
+  if (const auto* sync = std::get_if<Sync>(&message)) sync_due_ = *sync;
   if (const auto* adopted = std::get_if<Adopted>(&message)) guest_.parent = adopted->parent;
   if (const auto* signal = std::get_if<Signal>(&message)) channel_.send(Done{send_signal(*signal)});
 }

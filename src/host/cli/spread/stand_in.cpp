@@ -192,6 +192,7 @@ void StandIn::on_message(Message& message) {
   streams_.on_message(message);
   if (std::holds_alternative<Started>(message)) on_started();
   if (std::holds_alternative<Flush>(message)) ++flushes_due_;
+  if (std::holds_alternative<Sync>(message)) channel_.send(message);
   if (const auto* kill = std::get_if<Kill>(&message)) channel_.send(Done{send_for_worker(*kill)});
   if (const auto* stop = std::get_if<Stopped>(&message))
     stop_due_ = stop->continues == continues_ ? stop->signal : 0;

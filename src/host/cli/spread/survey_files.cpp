@@ -113,7 +113,7 @@ Way way_of_file(const OpenFile& file, const struct stat& status, const Plan& pla
 }
 
 Way way_of_pipe(const OpenFile& file, const std::vector<OpenFile>& all, const Plan& plan) {
-  if ((file.flags & O_DIRECT) != 0) refuse(file, "a pipe in packet mode");
+  if ((file.flags & kFilePipeFlags) == O_DIRECT) refuse(file, "a pipe in packet mode");
   if ((file.flags & O_ACCMODE) == O_RDWR) refuse(file, "both ends of a named pipe");
   if ((file.flags & O_ACCMODE) == O_WRONLY) return Way::Output;
   // Many a worker keeps the end of its pipe that is its master's, or its master's input, and never reads it.
@@ -185,6 +185,7 @@ std::vector<OpenFile> survey_files(const Plan& plan) {
       file.id = {};
     } else if (S_ISREG(status.st_mode) || S_ISDIR(status.st_mode)) {
       file.way = way_of_file(file, status, plan);
+      file.is_regular = S_ISREG(status.st_mode);
       file.offset = lseek(number, 0, SEEK_CUR);
     } else if (S_ISFIFO(status.st_mode)) {
       file.way = way_of_pipe(file, found, plan);

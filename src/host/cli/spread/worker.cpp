@@ -2,6 +2,7 @@
 // rights.
 
 #include <fmt/format.h>
+#include <linux/keyctl.h>
 #include <sched.h>
 #include <sys/personality.h>
 #include <sys/prctl.h>
@@ -38,6 +39,10 @@ void take_rights(const Rights& rights) {
     if ((rights.capability_bound >> number & 1) == 0)
       os::must(prctl(PR_CAPBSET_DROP, number), "cannot give up a capability");
   }
+  // The agent's session keyring can lead to root's keys.
+  if (const long ring = shim::raw(SYS_keyctl, KEYCTL_JOIN_SESSION_KEYRING, nullptr);
+      ring != -ENOSYS && ring != -EPERM)
+    os::must(shim::to_libc(ring), "cannot leave the agent's keyring");
   os::must(setresuid(rights.uid, rights.uid, rights.uid), "cannot give up privileges");
 }
 
@@ -63,7 +68,10 @@ void find_folder_and_program(const Launch& launch) {
 }
 
 os::Fd open_file(const OpenFile& file, os::Fd pipe) {
-  if ((file.way == Way::Reopen || file.way == Way::ReopenOrOutput) && is_at(file.path, file.id)) {
+  // Root may have opened a log for a job that then changed its user.
+  const bool reopens =
+      file.way == Way::Reopen || (file.way == Way::ReopenOrOutput && access(file.path.c_str(), W_OK) == 0);
+  if (reopens && is_at(file.path, file.id)) {
     const int flags = (file.flags & ~(O_CREAT | O_TRUNC)) | O_CLOEXEC | O_NOCTTY;
     os::Fd reopened(os::must(shim::to_libc(shim::marked(SYS_open, file.path.c_str(), flags)),
                              fmt::format("cannot open {:?}", file.path)));
@@ -71,7 +79,7 @@ os::Fd open_file(const OpenFile& file, os::Fd pipe) {
     return reopened;
   }
   if (!pipe) throw std::runtime_error(fmt::format("the open file {:?} is not shared", file.path));
-  fcntl(pipe.get(), F_SETFL, file.flags & (O_NONBLOCK | O_APPEND));
+  fcntl(pipe.get(), F_SETFL, file.is_regular ? kFilePipeFlags : file.flags & (O_NONBLOCK | O_APPEND));
   return pipe;
 }
 
