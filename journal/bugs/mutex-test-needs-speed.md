@@ -17,6 +17,6 @@ Their waits and wakes move the page, which spends its credit and unpins it. Turn
 The last two rows are single runs. They suggest that a moving page now costs more on overloaded cores, which would make the queue likelier. That cost was not traced, nor measured on idle cores.
 
 **Fix.** The test assumed a speed. It now ends its lockers when their node has had 100 misses, lets the other programs pin the page again, and starts new ones.
-It still needs 500 remote executions, every locker's end and the exact total. On that machine it passed in 18 to 45 s, on one to three cores.
+It still needs 500 remote executions, every locker's end and the exact total. On that machine it passed in 17 to 50 s, on one to three cores.
 
 The product is unchanged: a mutex whose users queue up makes its page move.

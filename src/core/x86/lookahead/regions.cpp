@@ -31,7 +31,9 @@ std::vector<Region> parse_regions(const std::string& maps, bool alone) {
     file.has_code |= modes[2] == 'x' || ids.back().second == 0;
     region.file_start = file.start;
     region.writable = modes[1] == 'w';
-    if (modes[0] == 'r' && modes[3] == 'p')
+    // The kernel keeps changing the clock's pages, though they look private and read-only.
+    const bool is_clock = std::string_view(at, &maps[end] - at).find("[vvar") != std::string_view::npos;
+    if (modes[0] == 'r' && modes[3] == 'p' && !is_clock)
       region.kind = alone || !region.writable ? Kind::Steady : Kind::Unsteady;
     regions.push_back(region);
   }
