@@ -6,6 +6,7 @@
 // While the file $POISONED/short exists, there is no memory to watch a userfaultfd.
 // While the file $POISONED/hidden exists, /proc lists only the first thread of each process, as it may when
 // another ends.
+// While the file $POISONED/slow exists, each question of a survey takes 10 ms.
 
 #define _GNU_SOURCE
 #include <dirent.h>
@@ -99,6 +100,8 @@ ssize_t preadv2(int fd, const struct iovec* parts, int count, off_t offset, int 
 int control(int fd, unsigned long request, void* argument) __asm__("ioctl");
 int control(int fd, unsigned long request, void* argument) {
   if ((request & 0xffff) == kMappingQuery) return fail(ENOTTY);
+  const struct uffdio_copy* copy = argument;  // only a survey copies from a low address
+  if (request == UFFDIO_COPY && copy->src >> 32 == 0 && is_set("slow")) usleep(10000);
   struct Poison poison;
   struct uffdio_continue* map = argument;
   if (request == UFFDIO_CONTINUE && find_poison(&poison) &&

@@ -88,3 +88,18 @@ def test_a_child_waits_until_there_is_memory_to_watch_it(cluster, tmp_path):
     eventually(lambda: "Cannot allocate memory" in (cluster.directory / "node0" / "log").read_text())
     (tmp_path / "short").unlink()
     assert parent.answer() == 3
+
+
+def test_mappings_are_counted_though_every_survey_is_late(cluster, tmp_path):
+    # With so many mappings, the agent leaves the survey to another thread. The mprotect makes three pieces.
+    script = """syscall 9, 0, 4096, $_ % 2, 0x22, -1, 0 for 1 .. 14000;
+        $segment = shmget(0, 3 * 4096, 0600);
+        sub count { shmctl($segment, 2, $status) or die; print unpack("x88 Q", $status), " " }
+        $address = syscall 30, 0 + $segment, 0, 0;
+        syscall 10, $address + 4096, 4096, 1;
+        count;
+        if (!fork) { print unpack("C", unpack "P1", pack "Q", $address), " "; count; exit }
+        wait;
+        count;"""
+    (tmp_path / "slow").touch()
+    assert cluster.run(0, ["perl", "-e", script]).stdout.split() == ["3", "0", "6", "3"]

@@ -165,6 +165,11 @@ std::vector<Mapping> MemoryMap::keep_apart(std::span<const Mapping> believed,
   return pieces;
 }
 
+void MemoryMap::adopt(MemoryMap surveyed) {
+  surveyed.changes_.insert(surveyed.changes_.begin(), changes_.begin(), changes_.end());
+  *this = std::move(surveyed);
+}
+
 MemoryMap MemoryMap::fork() const {
   MemoryMap child = *this;
   child.changes_.clear();

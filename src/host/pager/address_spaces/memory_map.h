@@ -85,6 +85,9 @@ class MemoryMap {
   // MADV_DONTFORK's holes in a child. False if it has to be tried again.
   bool survey(Surveyor& kernel);
 
+  // Becomes a copy of itself that has been surveyed, and whose changes are only those of the survey.
+  void adopt(MemoryMap surveyed);
+
   // A child's layout, in which every mapping is new.
   MemoryMap fork() const;
 

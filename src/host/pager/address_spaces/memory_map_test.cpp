@@ -60,6 +60,19 @@ TEST(MemoryMap, AHoleSplitsTwiceAndRemovesOnce) {
   EXPECT_EQ(layout.find(at(9) + 1)->page_at(at(9) + 1), 9);
 }
 
+TEST(MemoryMap, AnAdoptedSurveyIsCountedAfterEarlierChanges) {
+  MemoryMap layout = whole_segment();
+  layout.unmap(at(60), at(64));
+  MemoryMap copy = layout;
+  copy.take_changes();
+  FakeKernel kernel;
+  kernel.mappings = {mapping(0, 3), mapping(3, 5, 3), mapping(5, 60, 5)};
+  ASSERT_TRUE(copy.survey(kernel));
+  layout.adopt(copy);
+  EXPECT_EQ(all(layout), kernel.mappings);
+  EXPECT_THAT(layout.take_changes(), ElementsAre(Change{7, 1}, Change{7, -1}, Change{7, 2}));
+}
+
 TEST(MemoryMap, AMovedPartKeepsItsPages) {
   MemoryMap layout = whole_segment();
   layout.follow(std::vector<Shift>{{at(60), at(64), at(100)}, {at(60), at(64)}});

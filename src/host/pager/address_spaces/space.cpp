@@ -108,7 +108,8 @@ std::optional<uint64_t> Space::door_page(uint64_t address) const {
 
 void Space::answer(uint64_t door_page) {
   const uint64_t address = door_ + door_page * kPageSize;
-  if (!is_settled()) return userfault_.wake(address, kPageSize);
+  const bool is_early = door_page == static_cast<uint64_t>(Bell::Recount) && is_surveying();
+  if (!is_settled() || is_early) return userfault_.wake(address, kPageSize);
   Listing listing{.token = token_, .version = layout_.version()};
   if (door_page >= kBells) {
     if (std::exchange(runs_version_, layout_.version()) != layout_.version()) {
@@ -166,7 +167,7 @@ int Space::grant(const Mapping& mapping, PageIndex page, PageRange range, Access
   note_mapping(mapping.segment, range);
   const int error = prepare(mapping, page, range, access).make(userfault_, poisoned_);
   if (error != ENOENT || range.count == 1) return error;
-  wants_survey_ = true;
+  want_survey();
   page = std::max(page, range.first);
   return grant(mapping, page, {page, 1}, access);
 }
@@ -268,7 +269,8 @@ bool Space::can_settle() {
 std::vector<Move> Space::settle() {
   const std::vector<Shift> shifts = std::exchange(shifts_, {});
   const std::vector<Move> moves = layout_.follow(shifts);
-  wants_survey_ |= !moves.empty();  // besides, no event gives the new length
+  if (!shifts.empty()) survey_.reset();
+  if (!moves.empty()) want_survey();  // besides, no event gives the new length
   absl::erase_if(writable_, [&](const auto& entry) { return !layout_.maps(entry.first); });
   for (const Shift& shift : shifts) {
     move_poison(shift);
@@ -288,21 +290,40 @@ void Space::move_poison(const Shift& shift) {
 
 void Space::inherit(std::span<const Move> moves) {
   layout_.inherit(moves);
-  wants_survey_ |= !moves.empty();
+  if (!moves.empty()) want_survey();
 }
 
 void Space::survey() {
-  if (layout_.size() == 0 || !is_settled()) {
-    wants_survey_ = !is_settled();
-    return;
-  }
-  auto result = userfault_.attempt_series([layout = layout_, door = door_](Userfault& userfault) mutable {
+  finish_survey();
+  if (survey_) survey_->is_outdated = true;
+  wants_survey_ = layout_.size() != 0 || !is_settled();
+  if (layout_.size() == 0 || !is_settled() || userfault_.is_late()) return;
+  survey_ = std::make_shared<Survey>(Survey{.version = layout_.version(), .layout = layout_});
+  survey_->layout.take_changes();
+  userfault_.attempt_series([survey = survey_, door = door_](Userfault& userfault) {
     KernelSurveyor kernel(userfault, door);
-    const bool complete = layout.survey(kernel);
-    return std::pair(std::move(layout), complete);
+    return survey->is_complete = survey->layout.survey(kernel);
   });
-  if (result) layout_ = std::move(result->first);
-  wants_survey_ = !result || !result->second;
+  finish_survey();
+}
+
+bool Space::finish_survey() {
+  if (!survey_ || !is_settled() || userfault_.is_late()) return false;
+  const std::shared_ptr<Survey> survey = std::exchange(survey_, nullptr);
+  if (survey->version != layout_.version()) return false;
+  layout_.adopt(std::move(survey->layout));
+  wants_survey_ = !survey->is_complete || survey->is_outdated;
+  return !wants_survey_;
+}
+
+void Space::resume_survey() {
+  finish_survey();
+  if (wants_survey_ && !survey_) survey();
+}
+
+void Space::want_survey() {
+  wants_survey_ = true;
+  survey_.reset();
 }
 
 }  // namespace keyspan::pager

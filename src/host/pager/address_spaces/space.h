@@ -60,6 +60,13 @@ class Space {
   // MemoryMap::survey. If the space is changing, wants_survey() stays true.
   void survey();
   bool wants_survey() const { return wants_survey_; }
+  bool is_surveying() const { return survey_ != nullptr; }
+
+  // Takes the result of a survey that has returned, however late. True if that leaves none wanted.
+  bool finish_survey();
+
+  // The same, and starts a survey if one is still wanted and none is under way.
+  void resume_survey();
 
   // Which page of the door holds an address.
   std::optional<uint64_t> door_page(uint64_t address) const;
@@ -117,6 +124,15 @@ class Space {
   void set_parent_settled() { awaits_parent_ = false; }
 
  private:
+  struct Survey {
+    uint64_t version = 0;      // of the layout that it began with
+    bool is_outdated = false;  // another has been asked for since
+
+    // These belong to another thread while the survey is late.
+    MemoryMap layout;
+    bool is_complete = false;
+  };
+
   // The addresses to map, from `address` on and then from `start`.
   struct Grant {
     uint64_t start = 0;
@@ -129,6 +145,7 @@ class Space {
   };
 
   Grant prepare(const Mapping& mapping, pages::PageIndex page, pages::PageRange range, pages::Access access);
+  void want_survey();
   void note_mapping(pages::SegmentId segment, pages::PageRange range);
 
   void move_poison(const Shift& shift);
@@ -141,6 +158,7 @@ class Space {
   bool awaits_parent_ = false;
   pages::SegmentId last_segment_ = 0;  // with the pages of the last calls that gave access
   pages::PageRange last_pages_;
+  std::shared_ptr<Survey> survey_;  // until its result is taken
   bool wants_survey_ = false;
   std::vector<Mapping> runs_;  // for the door, as of runs_version_
   Mapping unused_view_;        // the same

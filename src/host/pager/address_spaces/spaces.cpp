@@ -188,7 +188,8 @@ void Spaces::read_events(AddressSpaceId id) {
   // can make one.
   const std::span events(buffer.data(), count);
   for (const uffd_msg& event : events) apply(entry, event);
-  entry.surveyed = false;
+  const bool rings_again = std::exchange(entry.rings_again, false);
+  entry.surveyed = entry.space->finish_survey() && rings_again;
   if (unsettled_.contains(id) && entry.space->can_settle()) settle(entry);
   if (entry.space->wants_survey()) survey_once(entry);
   publish(entry);
@@ -241,7 +242,7 @@ void Spaces::settle(Entry& entry) {
     find(id)->set_parent_settled();
     unsettled_.insert(id);
   }
-  if (space.wants_survey()) space.survey();
+  space.resume_survey();
   publish(entry);
   for (const uint64_t page : std::exchange(entry.put_off, {})) space.userfault().wake(page, kPageSize);
   unsettled_.erase(space.id());
@@ -331,6 +332,7 @@ void Spaces::answer_when_settled(AddressSpaceId id, Bell bell) {
     const auto found = entries_.find(id);
     if (found == entries_.end()) return;
     if (std::exchange(found->second.rings[page], 0) > 1) return answer_when_settled(id, bell);
+    if (bell == Bell::Recount) found->second.rings_again = found->second.space->is_surveying();
     found->second.space->answer(page);
   };
   const auto save = [this, bell, answer, key_space = entry->second.key_space] {
@@ -516,11 +518,12 @@ Time Spaces::next_deadline() const {
 
 void Spaces::sweep() {
   for (AddressSpaceId id : ids()) remove_if_dead(id);
+  const Time end = wiring_.now() + kLongestTurn;
   for (auto& [id, entry] : entries_) {
     if (wiring_.server->is_enrolled(entry.owner.process)) unwatched_.erase(id);
     if (!entry.watch) listen(entry);
     if (std::exchange(entry.muted, false)) entry.watch->set_events(EPOLLIN);
-    if (entry.space->wants_survey()) entry.space->survey();
+    if (wiring_.now() < end) entry.space->resume_survey();
     publish(entry);
   }
 }

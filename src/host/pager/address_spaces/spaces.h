@@ -99,7 +99,8 @@ class Spaces final : public programs::ProcessObserver {
     std::weak_ptr<void> saving;  // its detaches wait for this, though its process was let go
     bool was_identified = false;
     bool muted = false;
-    bool surveyed = false;  // since its events were last read
+    bool rings_again = false;  // for a recount, since its own survey kept the answer from it
+    bool surveyed = false;     // since its events were last read
     int complaints = 0;
 
     // Since the space last settled.
