@@ -8,6 +8,7 @@ Linux 7.3 lets `/proc/PID/mem` read it.
 
 **Fix.** `parse_regions` treats the clock's mappings as foreign memory, from which a load gives no value. The proof now ends at the next test of the time.
 
-**Test.** `tests/proofs/kernels/timed.c`, whose claims the processor judges.
+**The same with the processor's number.** The kernel rewrites it in a thread's rseq area, from which `sched_getcpu` loads it. That area's place depends on the version of libc,
+so no 4-byte load through `fs` gives a value now, except in the thread's header. A loop whose bound is a thread-local `int` may lose its proof for that.
 
-**Not tried.** The kernel also rewrites the processor's number in a thread's rseq area, which `sched_getcpu` loads. A loop that chooses its pages by that number in each lap might be misjudged in the same way.
+**Tests.** `timed.c` and `moved.c` in `tests/proofs/kernels`, whose claims the processor judges. Both failed without their fixes.

@@ -8,6 +8,7 @@ namespace keyspan::x86::ahead {
 namespace {
 
 constexpr uint64_t kAddressLimit = uint64_t{1} << 56;
+constexpr uint64_t kThreadHeader = 0x40;  // bytes, from the thread pointer on
 
 }  // namespace
 
@@ -55,6 +56,8 @@ Value Runner::load(State& state, Op& op, const Value& address, unsigned size, bo
   if (address.width != 0) return kUnknown;
   if (op.fs && address == Value{fs_base_ + 0x28})
     return view_.original(address.now, size);  // the stack's guard
+  // It may be the processor's number, which the kernel rewrites. Each version of libc keeps that elsewhere.
+  if (op.fs && size == 4 && address.now - fs_base_ >= kThreadHeader) return kUnknown;
   const Region where = view_.region(address.now);
   if (address.now + size > where.end) return kUnknown;
   if (where.kind == Kind::Segment) {
