@@ -172,6 +172,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [What holding calls and exits costs](measurements/cost-of-the-holds.md)
 - [The customer's load with servers and real locks](measurements/requests-and-locks.md)
 - [Checking the promises after the holds](measurements/checking-the-holds.md)
+- [Checking the promises without inquiries](measurements/checking-three-hops.md)
 
 ## Bugs
 
@@ -248,6 +249,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [exit-many-attachments](bugs/exit-many-attachments.md) | Workers with many attachments got their node expelled |
 | [exits-with-many-sets-expel](bugs/exits-with-many-sets-expel.md) | A job's normal end got its node expelled |
 | [expelled-nodes-signal-lands](bugs/expelled-nodes-signal-lands.md) | A signal arrived long after its sender had been declared dead |
+| [expulsion-reaches-caller-first](bugs/expulsion-reaches-caller-first.md) | A caller could hear of an expulsion before its home did |
 | [failed-exec-unguards-other](bugs/failed-exec-unguards-other.md) | One thread's failed `exec` let the wake signal kill another's new program |
 | [failed-remap-unmaps](bugs/failed-remap-unmaps.md) | A refused `SHM_REMAP` unmapped what was there |
 | [false-enospc](bugs/false-enospc.md) | ENOSPC came below the limit while others created and removed |

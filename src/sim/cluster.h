@@ -67,8 +67,8 @@ class Cluster {
   // Removal from the map is a failure, unless this was called.
   void allow_removal(NodeId id) { removable_.insert(id); }
 
-  bool is_expelled(const Programs& programs) const {
-    return map().standing({programs.incarnation(), programs.agent().id()}) == Standing::Expelled;
+  static bool is_expelled(const Programs& programs, const ClusterMap& map) {
+    return map.standing({programs.incarnation(), programs.agent().id()}) == Standing::Expelled;
   }
 
  private:

@@ -87,9 +87,10 @@ class HandoverWorkload final : public Workload {
   Task count(Process& process) {
     const int number = random_.below(kCount);
     const Waits& waits = waits_[number];
-    // A silent machine's processes end at its expulsion.
+    // A silent machine's processes end at its expulsion, which the counter can know only from its own node.
+    const ClusterMap& known = process.programs().agent().node().map();
     const auto lives = [&](const Process* waiter) {
-      return !waiter->is_seen_to_end() && !cluster_.is_expelled(waiter->programs());
+      return !waiter->is_seen_to_end() && !Cluster::is_expelled(waiter->programs(), known);
     };
     const int64_t ended = waits.begun - std::ranges::count_if(waits.open, lives);
     const sysv::Result result = co_await process.call(count_sleepers(id_, number, number == kReaders));

@@ -109,6 +109,8 @@ void Stage::expect(bool kept, Where where) const {
 
 void Stage::await(const std::function<bool()>& done, Where where) { expect(sim.run_until(done, 60s), where); }
 
-bool Stage::is_expelled(const Process& process) const { return cluster.is_expelled(process.programs()); }
+bool Stage::is_expelled(const Process& process) const {
+  return Cluster::is_expelled(process.programs(), cluster.map());
+}
 
 }  // namespace keyspan::sim

@@ -371,6 +371,17 @@ TEST_F(ReplicationTest, WhoeverHasSeenAnExpulsionCannotSeeTheExpelledActAfterwar
   EXPECT_EQ(heard(1), (Texts{"a!", "late!x", "late!xy"}));
 }
 
+TEST_F(ReplicationTest, ACommandFollowsAnExpulsionThatOnlyItsSenderHasHeardOf) {
+  call("a");
+  run();
+  map_.members[4].incarnation = kNoIncarnation;
+  publish({3});
+  peers_.at(3).router.submit(0, Bytes("b"));
+  run();
+  publish();
+  EXPECT_EQ(heard(3), Texts{"a!b"});
+}
+
 TEST_F(ReplicationTest, ALostShardIsReportedUntilItIsBornAgain) {
   call("a");
   run();

@@ -172,6 +172,14 @@ void Router::on_receipt(Receipt receipt) {
 }
 
 void Router::on_map(const MapChange& change) {
+  // From now on this node shows an expelled one's processes as dead, so no head may find them alive.
+  for (const NodeId id : change.members) {
+    const Member* member = map_.find(id);
+    const Incarnation present = member != nullptr ? member->incarnation : 0;
+    if (const Incarnation former = std::exchange(incarnations_[id], present);
+        former != 0 && former != present)
+      horizon_ = std::max(horizon_, map_.version);
+  }
   if (sessions_.empty()) return;
   for (ShardId shard : change.shards) follow_placement(shard);
   catch_up();

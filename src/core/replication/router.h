@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include <map>
 #include <vector>
 
 #include "model/cluster_map.h"
@@ -69,7 +70,8 @@ class Router final : public ShardPort {
   ShardClient* objects_ = nullptr;
   ShardClient* pages_ = nullptr;
   MapVersion horizon_ = 0;
-  std::vector<Session> sessions_;  // empty between incarnations
+  std::map<NodeId, Incarnation> incarnations_;  // as of the last on_map
+  std::vector<Session> sessions_;               // empty between incarnations
   std::vector<Delivery> early_;    // for an incarnation or an epoch that this node has not yet heard of
   absl::btree_set<ShardId> lost_;  // to be reported
   absl::btree_set<ShardId> owed_acknowledgement_;
