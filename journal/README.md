@@ -170,6 +170,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [Time to an image on one machine](measurements/time-to-an-image.md)
 - [What each predictor gives](measurements/predictors.md)
 - [What holding calls and exits costs](measurements/cost-of-the-holds.md)
+- [What proofs, sparing and three hops gained together](measurements/proofs-and-three-hops.md)
 - [The customer's load with servers and real locks](measurements/requests-and-locks.md)
 - [Checking the promises after the holds](measurements/checking-the-holds.md)
 - [Checking the promises without inquiries](measurements/checking-three-hops.md)
