@@ -22,6 +22,7 @@ def stencil(dimensions: str, idiom: str) -> Program:
     return Program(f"stencil{dimensions}-{idiom}", f"stencil {dimensions}-{idiom}", f"stencil_tcp {dimensions}")
 
 
+IRREGULAR = [Program(name, name) for name in ("bricks", "evolution", "horizon", "kriging", "one_way")]
 SUITE = [
     *(stencil("2d", idiom) for idiom in ("master", "gates", "zero", "turnstile", "neighbours")),
     *(stencil("3d", idiom) for idiom in ("zero", "neighbours")),
@@ -29,6 +30,7 @@ SUITE = [
     Program("farm", "farm", "farm_tcp"),
     Program("pipeline", "pipeline", "pipeline_tcp"),
     *(Program(name, name) for name in ("transpose", "inversion", "table", "ring")),
+    *IRREGULAR,
 ]
 SMALL = [
     Program("slab", "slab own-calls", pair=(0, 0)),
@@ -55,7 +57,13 @@ CONTENTION = [Program(f"contention-{case}", f"contention {case}") for case in ("
 SCRATCH = [Program(f"scratch-{layout}", f"scratch {layout}") for layout in ("aligned", "packed")]
 HELD_OUT = [Program(source.stem, source.stem) for source in sorted(HERE.glob("held_out/*.[cf]*"))]
 EVERY = SUITE + SMALL + HELD_OUT
-SETS = {"suite": SUITE, "small": SMALL + SCATTER, "all": SUITE + SMALL + SCATTER + SCRATCH + CONTENTION, "calls": CALLS}
+SETS = {
+    "suite": SUITE,
+    "irregular": IRREGULAR,
+    "small": SMALL + SCATTER,
+    "all": SUITE + SMALL + SCATTER + SCRATCH + CONTENTION,
+    "calls": CALLS,
+}
 TRIPS = Program("trips", "link_tcp trips", pair=(0, 1))
 PAIRS = Program("pairs", "pairs_tcp", per_node=1)
 STREAM = Program("stream", "link_tcp stream", pair=(0, 1))
@@ -85,6 +93,8 @@ def parse_options(parser: argparse.ArgumentParser) -> argparse.Namespace:
     add("--binaries", type=Path, default=HERE.parent.parent / "build/bin/programs", help="the programs' folder")
     add("--json", type=Path, help="also write every run's figures to this file")
     options = parser.parse_intermixed_args()
+    if options.held_out and not HELD_OUT:
+        parser.error(f"{HERE}/held_out has no programs")
     sets = {"suite": HELD_OUT, "all": HELD_OUT} if options.held_out else SETS
     chosen: list[Program] = []
     for word in options.programs or ["suite"]:
