@@ -71,6 +71,10 @@ Figures call_floor(Run& run);
 // storms.cpp
 Figures create_race(Run& run);
 Figures open_storm(Run& run);
+Figures open_existing(Run& run);
+Figures set_up_and_open(Run& run);
+Figures attach_storm(Run& run);
+Figures listing(Run& run);
 
 // costs.cpp
 Figures feature_costs(Run& run);

@@ -62,7 +62,11 @@ SCENARIOS = {
     "requests": Scenario("the same load, with servers, real locks and page writes", "requests", 900, "kernel", nodes=150),
     "idle": Scenario("an idle agent's cost", "idle", 0, "keyspan", nodes=150),
     "create-race": Scenario("900 exclusive creates of one key", "create-race", 900, "kernel"),
-    "open-storm": Scenario("900 processes each open 2,300 objects", "open-storm", 900, "kernel"),
+    "open-storm": Scenario("900 processes each open or create 2,300 objects", "open-storm", 900, "kernel"),
+    "open-existing": Scenario("900 processes each open 2,300 objects that exist", "open-existing", 900, "kernel"),
+    "set-up-and-open": Scenario("one process creates and sets them up, and 900 open them", "set-up-and-open", 900, "kernel"),
+    "attach-storm": Scenario("900 processes attach one segment", "attach-storm", 900, "kernel"),
+    "listing": Scenario("ipcs and a SEM_STAT walk, of 2,300 objects", "listing", 8, "kernel"),
     "pages": Scenario("fill, read and rewrite a segment", "pages", 8, "kernel", one_process_a_node=True),
     "pages-capped": Scenario(
         "the same, four times as large as the page cache", "pages", 8, "kernel", one_process_a_node=True, cached_share=0.25
