@@ -36,7 +36,7 @@ Time exchange(Workload& workload) {
 Figures conclude(Run& run, Workload& workload, Time start, Tally tally,
                  std::initializer_list<std::string> counted) {
   tally.maxima["elapsed"] = std::max(Clock::now() - start, run.length()).count();
-  Tally all = run.team.total(std::move(tally));
+  Tally all = run.total(tally);
   workload.audit();
   Figures figures{{"start_wall_s", to_seconds(wall_clock() - (Clock::now() - start))}};
   for (const auto& [name, histogram] : all.latencies) add_latency(figures, name, histogram);

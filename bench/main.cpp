@@ -90,6 +90,8 @@ int run_command(int argc, char** argv) {
   app.add_option("--keys", options.keys,
                  "Keys for the sets and then the queues of semop, messages and handoff");
   app.add_flag("--own-objects", options.own_objects, "Each process keeps to its own share of the objects");
+  app.add_flag("--each-process", options.each_process,
+               "For calls: each process also prints its own figures, to standard error");
   app.option_defaults()->always_capture_default();
   auto add = [&](const char* name, auto& value, double least, double most, const char* help) {
     using Value = std::remove_reference_t<decltype(value)>;

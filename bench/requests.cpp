@@ -219,7 +219,7 @@ Figures requests_and_locks(Run& run) {
     job.finish();
   }
   tally.sums["cpu_ns"] = (cpu_time() - used).count();
-  Tally all = run.team.total(std::move(tally));
+  Tally all = run.total(tally);
   job.audit();
   const auto calls = static_cast<double>(all.sums["calls"]);
   Figures figures{{"start_wall_s", to_seconds(wall_clock() - (Clock::now() - start))},

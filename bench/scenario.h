@@ -29,6 +29,7 @@ struct Options {
   std::vector<key_t> keys;  // Of the sets, then the queues. Empty to use first_key() and those after it.
   bool own_objects = false;
   bool safe_pops = false;
+  bool each_process = false;
   std::vector<int> peer_ports;  // Empty for System V.
 };
 
@@ -42,6 +43,8 @@ struct Run {
   Duration length() const { return from_seconds(options.seconds); }
   // The first of 2^20 keys for the scenario's objects. New keys give new placements in each run.
   key_t first_key() const { return static_cast<key_t>((1U << 30) + seed % (1U << 29)); }
+  // Team::total of what was measured. With `each_process`, this process then prints its own part.
+  Tally total(const Tally& mine) const;
 };
 
 // A name ends in its unit.
