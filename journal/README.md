@@ -152,6 +152,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 ## Measurements
 
 - [150 machines at 0.4.0](measurements/150-machines-at-0.4.0.md)
+- [150 machines, with three-hop calls](measurements/150-machines.md)
 - [One harness for Keyspan and the peer](measurements/benchmark-method.md)
 - [Calls in round trips](measurements/calls-in-round-trips.md)
 - [What the fixes of 0.5.0 cost](measurements/cost-of-0.5.0.md)
