@@ -52,6 +52,7 @@ Its sets are [told first](three-hops.md), and its key space's recounts wait. So 
 | Wait for ever | Built first. The pin's owner never ended. |
 | After 2 s, skip the save and go on as usual | Built next. With the pin kept from outside, another node saw the lock free and `shm_nattch` at 0 while the page was unsaved. |
 | Let the process go, and keep its undo and detaches | Chosen. |
+| Let it go only if every process of the node that maps the segment is leaving too | Added last. Before, any neighbour of a slow NFS transfer was let go. The price is that a pin's owner is not reaped while its master maps the segment, and the agent tells both why. |
 | Also withhold answers for as long as the pin lasts | Added later. At first a question named no key space, so one job's pin would have stopped other jobs' calls, and answers resumed after 2 s. |
 
 The first two versions of the test pinned nothing, because the pipe got a copy both through libc's own `vmsplice` and through an inline call in a loaded library. It now lends the page from outside Keyspan.
@@ -70,7 +71,8 @@ A child with a segment asks for a slot as it starts, to get its word. So does a 
 `tests/clients/test_exits.py`, `test_bystanders.py`, `test_a_killed_caller_of_a_stopped_agent_is_let_go`, and `test_a_dead_agents_programs_are_not_seen_to_end_before_its_lease`.
 
 ## What is left
-- **end-passes-pinned-page.** A process that was let go shows its end by `waitpid` or a closed file before the page is saved. For its own pin no order can avoid that, since the save needs those files closed. For another's pin it could, if the kernel named the owner.
+- **end-passes-pinned-page.** A process that was let go shows its end by `waitpid` or a closed file before the page is saved. For its own pin no order can avoid that, since the save needs those files closed. It now happens only when nobody who could unpin the page stays on the node, and then no way is exact.
+  Waiting leaves a process that nothing but the agent's stop can end. Saving a snapshot would serve an old copy if the device wrote later. Replacing the page, and leaving the device its frame, would lose those writes silently and with no crash.
 - **bare-exit-holds-others.** A process with no word waits at the gate. That is a static one that has made no call since its `exec`, any that has made none since a fork other than glibc's `fork`, one whose calling threads have all ended,
   and one that has called `mlockall`, has its own seccomp filter, or has a robust list that is not glibc's.
 - In the probes, Linux 6.12 and earlier dropped the record of a last thread that was killed just as it began to exit by itself. If no other thread has a word, that end is not held, and the agent hears of it from the pidfd.

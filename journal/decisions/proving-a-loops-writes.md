@@ -99,6 +99,8 @@ Intel processors were not tried, nor the way of finding the vector registers tha
 
 ## What is left
 A signal, an I/O error or a file that shrinks can cut a proof short, and so can a debugger or a device that writes private memory.
+No proof of a read can be free of that: the rights are taken before the disk has answered, and a crash at that moment loses pages that a failing read would never have written. Holding the read's return until the rights are back would only shorten the 200 ms, and `fread` returns inside libc.
+The one exact way is a right for each page, which made reloading a model 25 to 50 times slower.
 Searches and sorts with a counted bound could be proven, but are not. A loop of small reads waits once for each call. [Suitability](../../docs/suitability.md#which-writes-are-fast) lists what stays slow.
 Proven stencils now wait for bytes, not rights: each step saves every page that it wrote.
 

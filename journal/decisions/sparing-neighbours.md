@@ -71,7 +71,10 @@ The rules were not otherwise timed apart.
 - A process with a writable shared mapping of its own, as MPI ranks have, is never silent.
 - `pipeline` takes 6.4 to 9.6 times the kernel's time. It still sends 12 times the bytes that it must. Its buffers share pages and its stages make calls, so a release waits for its neighbours' checksums or saves. That wait was not measured apart from the visits to its rings.
 
-Private memory that was earlier lent to a pipe with `vmsplice` can pass word on without a system call. Like inspection through `/proc`, that is not noticed.
+## Lent memory
+Private memory that was earlier lent to a pipe with `vmsplice`, or to a zero-copy send, can pass word on without a system call. A child that told its parent so had 64 of its 512 pages saved by the parent's release.
+The shim already sees these calls. It now makes one page of shared memory at the first, which the check for isolation finds, so the process is never silent, and all 512 are saved. Giving the pipe a copy, as for a segment's page, would change what Linux shows its reader.
+A static program's calls reach the shim only once it may have a segment. Sending all of them there would cost 350 µs each in programs that use no shared memory, so memory that it lent earlier is not noticed.
 
 ## Tests
 `src/core/pages/testing/sparing_test.cpp` counts misses and saves. `tests/memory/test_sparing.py` has a writer tell of its work in six ways before a release and a crash. The simulator tracks who can know of each store, and has five planted bugs for these rules.

@@ -229,6 +229,17 @@ def test_an_undo_a_detach_and_the_runner_outwait_a_pin_that_outlasts_the_process
     assert end == "exec" or world.victim.runner.wait(60) == 0
 
 
+def test_an_end_waits_for_a_pin_while_another_process_could_still_free_it(world):
+    pinner, neighbour = Pinner(world), world.spawn(VICTIM)
+    neighbour("os.dup2(os.open('/dev/null', os.O_WRONLY), 2)")
+    assert neighbour(f"shmat({pinner.segment})") == 0
+    world.victim.kill_unseen()
+    assert not world.victim.is_seen_to_end(4)
+    neighbour.kill()
+    assert world.victim.result() == "ended"
+    assert pinner.value_and_nattch(world.observer) == (1, 0)
+
+
 def test_a_process_that_keeps_its_pin_and_a_lock_through_exec_can_end(world):
     pinner = Pinner(world)
     world.victim(f"os.set_inheritable(os.open('{pinner.pipe}', os.O_RDWR), True)")

@@ -71,6 +71,11 @@ void* send_letter(void*) {
     pthread_create(&thread, nullptr, send_letter, nullptr);
     usleep(100'000);
   }
+  if (way == "lent-page") {
+    *flag = 0;  // or the pipe gets the page of zeros
+    const iovec part{const_cast<uint64_t*>(flag), 1};
+    must(vmsplice(channel[1], &part, 1, 0), "vmsplice");
+  }
   for (uint64_t left = kPages, number = 0; left > 0; --left, number = page(number)) (&page(number))[1] = 1;
   *flag = 1;
   if (way == "pipe") must(write(channel[1], "", 1), "write");
@@ -94,6 +99,13 @@ void learn(pid_t child) {
   char bytes[4096];
   if (way == "pipe") {
     must(read(channel[0], bytes, 1), "read");
+  } else if (way == "lent-page") {
+    int copy[2];
+    must(pipe(copy), "pipe");
+    for (bytes[0] = 0; bytes[0] == 0; usleep(1000)) {
+      must(tee(channel[0], copy[1], 1, 0), "tee");
+      must(read(copy[0], bytes, 1), "read");
+    }
   } else if (way == "inspection" || way == "blocked-write") {
     while (inspect(child) == 0) usleep(1000);
     for (size_t left = way == "inspection" ? 0 : sizeof(letter); left > 0;)

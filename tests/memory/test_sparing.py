@@ -7,7 +7,7 @@ from localcluster import BIN
 
 TELLER = BIN / "memory_teller"
 NODE, PAGES = 3, 512
-WAYS = ["pipe", "segment", "inherited-page", "other-node", "shared-mapping", "blocked-write"]
+WAYS = ["pipe", "segment", "inherited-page", "other-node", "shared-mapping", "blocked-write", "lent-page"]
 
 
 def pages_saved(cluster):

@@ -419,13 +419,17 @@ void Spaces::on_leaving(programs::ProcessId process, sysv::KeySpaceId space, boo
 void Spaces::excuse_leavers(pages::SegmentId segment, bool by_driver) {
   if (wiring_.cache->has_unconfirmed_saves()) return;
   const Time now = wiring_.now();
+  const bool anyone_stays = std::ranges::any_of(segments_.users(segment), [&](Space* space) {
+    const programs::ProcessId process = owner(space->id()).process;
+    return !leavers_.contains(process) && !early_leavers_.contains(process) && space->alive();
+  });
   std::vector<programs::ProcessId> excused;
   for (auto& [process, leaver] : leavers_) {
     const auto bound = by_process_.find(process);
     if (leaver.saving.expired() || now - leaver.since < kWaitForOwnPin) continue;
     if (early_leavers_.contains(process))
       excused.push_back(process);  // it may have kept its pin through exec
-    if (bound == by_process_.end() || !find(bound->second)->layout().maps(segment)) continue;
+    if (anyone_stays || bound == by_process_.end() || !find(bound->second)->layout().maps(segment)) continue;
     leaver.since = now;
     Entry& entry = entries_.at(bound->second);
     if (by_driver && !programs::proc::has_device_open(entry.owner.host_pid)) continue;

@@ -61,8 +61,8 @@ class Spaces final : public programs::ProcessObserver {
   Time next_deadline() const;
 
   // A page of the segment stays pinned, `by_driver` or by a plain reference. The kernel does not say for
-  // whom, and a process's own pin may end only as its files close. So one that could own it is let go,
-  // and only its undo and detaches wait for that save.
+  // whom, and a process's own pin may end only as its files close. So once all that map the segment are
+  // leaving, and none could ever unpin it, those that could own it are let go. Their undo and detaches wait.
   void excuse_leavers(pages::SegmentId segment, bool by_driver);
 
   // Finds the ends that nobody reported, and retries what had to wait.

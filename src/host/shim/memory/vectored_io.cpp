@@ -25,6 +25,7 @@
 #include "shim/runtime/agent.h"
 #include "shim/runtime/brief_mapping.h"
 #include "shim/runtime/next.h"
+#include "shim/runtime/own_area.h"
 #include "shim/runtime/own_memory.h"
 
 namespace keyspan::shim {
@@ -83,6 +84,13 @@ bool may_hold_for_io(long fd) {
 bool would_lend(std::span<const iovec> parts) {
   return std::ranges::none_of(parts, [](const iovec& part) { return part.iov_len > SSIZE_MAX; }) &&
          std::ranges::any_of(parts, is_shared);
+}
+
+// Whoever reads private memory that was lent sees later stores to it, so this process can from now on tell of
+// its writes without a system call. A writable shared mapping keeps the agent from taking it for silent.
+void forgo_silence() {
+  static constinit std::atomic<bool> done = false;
+  if (!done) done = !failed(map_own(kPageSize, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
 }
 
 // How many of the call's bytes go through a private buffer: none, or as many as it could transfer.
@@ -174,6 +182,7 @@ std::optional<long> send_copy(int fd, const msghdr* message, int flags) {
   if ((flags & MSG_ZEROCOPY) == 0 ||
       !OwnMemory().read(reinterpret_cast<uintptr_t>(message), &copy, sizeof(copy)))
     return std::nullopt;
+  forgo_silence();
   const auto parts = list_at(reinterpret_cast<long>(copy.msg_iov), static_cast<long>(copy.msg_iovlen));
   if (!parts || !would_lend(*parts)) return std::nullopt;
   return bounce(*parts, kLongestTransfer, false, [&](iovec* copies) {
@@ -191,7 +200,9 @@ std::optional<long> send_copy(int fd, const void* data, size_t size, int flags, 
 
 // As in the kernel, an error or a short send ends the batch.
 std::optional<long> send_copies(int fd, mmsghdr* messages, unsigned count, int flags) {
-  if ((flags & MSG_ZEROCOPY) == 0 || count == 0 || !has_segments()) return std::nullopt;
+  if ((flags & MSG_ZEROCOPY) == 0) return std::nullopt;
+  forgo_silence();
+  if (count == 0 || !has_segments()) return std::nullopt;
   for (long done = 0; done < std::min<long>(count, IOV_MAX); ++done) {
     msghdr& message = messages[done].msg_hdr;
     const std::optional<long> copied = send_copy(fd, &message, flags);
@@ -224,6 +235,7 @@ std::optional<long> vectored_io(const programs::SystemCall& call) {
   if (number == SYS_sendto)
     return send_copy(fd, reinterpret_cast<void*>(list), count, offset, reinterpret_cast<sockaddr*>(high),
                      flags);
+  if (number == SYS_vmsplice) forgo_silence();
   prepare_direct_write(call);
   if (number == SYS_io_submit)
     return refuse_descending_request(call.arguments[0], call.arguments[1], call.arguments[2]);
