@@ -331,6 +331,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [late-shmat](bugs/late-shmat.md) | A stopped thread's shmat raised shm_nattch after the stop was seen |
 | [late-space-removal](bugs/late-space-removal.md) | A read-only `space list` destroyed messages sent since a recovery |
 | [late-stops-lose-shards](bugs/late-stops-lose-shards.md) | Stops that came after the council had ended lost shards |
+| [late-call-never-made](bugs/late-call-never-made.md) | A process that maps over 1.5 GB could hang in a fault |
 | [late-survey-never-ends](bugs/late-survey-never-ends.md) | A late survey of mappings was repeated for ever |
 | [late-undo-op-serves-later-sleeper](bugs/late-undo-op-serves-later-sleeper.md) | A dead process's call got past the summons |
 | [late-zero](bugs/late-zero.md) | A wait for zero saw a zero that was gone before it began |

@@ -32,7 +32,6 @@ class Deputy {
   ~Deputy() {
     cpu_set_t cores;
     if (sched_getaffinity(0, sizeof(cores), &cores) == 0) move_to(cores);
-    inbox_->closed = true;
     sem_post(&inbox_->bell);
     thread_.detach();
   }
@@ -51,16 +50,17 @@ class Deputy {
   struct Inbox {
     Inbox() { sem_init(&bell, 0, 0); }
 
+    // The bell rings once for each call, and last without one.
     void serve() {
-      do {
+      while (true) {
         while (sem_wait(&bell) != 0) continue;
-        if (call) std::exchange(call, nullptr)();
-      } while (!closed);
+        if (!call) return;
+        std::exchange(call, nullptr)();
+      }
     }
 
     sem_t bell{};
     std::function<void()> call;
-    std::atomic<bool> closed = false;
   };
 
   void move_to(const cpu_set_t& cores) {
