@@ -7,6 +7,7 @@
 #include <cpuid.h>
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/rseq.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
 #include <sys/single_threaded.h>
@@ -39,6 +40,7 @@ ThreadStart start_of(const ucontext_t& context) {
   ThreadStart start{.flags = static_cast<uint64_t>(saved[REG_EFL]),
                     .rip = static_cast<uint64_t>(saved[REG_RIP]),
                     .fs_base = reinterpret_cast<uint64_t>(__builtin_thread_pointer())};
+  start.rseq = {start.fs_base + __rseq_offset, start.fs_base + __rseq_offset + sizeof(rseq)};
   size_t number = 0;
   for (const int name : {REG_RAX, REG_RCX, REG_RDX, REG_RBX, REG_RSP, REG_RBP, REG_RSI, REG_RDI, REG_R8,
                          REG_R9, REG_R10, REG_R11, REG_R12, REG_R13, REG_R14, REG_R15})
@@ -130,9 +132,11 @@ class Judge final : public Process {
   }
 
   void prove(const ThreadStart& start, uint64_t address, bool waits) {
-    const std::optional<uint64_t> budget = waits ? pace_.on_miss(start.rip, address, true) : 30'000;
-    if (!budget) return;
-    const Proof proof = ahead_.prove(*this, start, address, *budget);
+    const std::optional<Pace::Plan> plan =
+        waits ? pace_.on_miss(start.rip, start.general[keyspan::x86::kRsp], address, true)
+              : Pace::Plan{{30'000}};
+    if (!plan) return;
+    const Proof proof = ahead_.prove(*this, start, address, plan->effort);
     uint64_t fresh = 0;
     for (const Span span : proof.writes) {
       for (uint64_t next = span.start; next < span.end; next += kPageSize, ++claims_) {
@@ -142,7 +146,7 @@ class Judge final : public Process {
       }
     }
     steps_ += proof.steps;
-    if (waits) pace_.on_proof(start.rip, proof, std::max<uint64_t>(fresh, 1) - 1);
+    if (waits) pace_.on_proof(proof, std::max<uint64_t>(fresh, 1) - 1);
     if (traces_)
       printf("at %lx: %lu pages, %lu steps, stop %d at %lx\n", start.rip - region(start.rip).file_start,
              fresh, proof.steps, static_cast<int>(proof.stop),

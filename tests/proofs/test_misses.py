@@ -14,6 +14,10 @@ def cluster():
         yield made
 
 
+def misses(cluster):
+    return cluster.ask_agent(0, "activity")["counters"]["page_misses"]
+
+
 @pytest.mark.parametrize("kernel,flags", [
     ("sponge.c", "-O2"), ("fd3d.f", "-O2"), ("gain.c", "-O2"), ("handled.c", "-O0"), ("copies.c", "-O2"), ("freadin.c", "-O2"),
     ("record.f", "-O2"), ("openmp.c", "-O3"), ("openmp3d.f", "-O2"),
@@ -22,15 +26,21 @@ def cluster():
     ("record.f", "-O2 -static"),
 ])
 def test_a_sweep_waits_for_few_of_its_pages(cluster, kernel, flags, tmp_path):
-    def misses():
-        return cluster.ask_agent(0, "activity")["counters"]["page_misses"]
-
     command = [build(kernel, flags, tmp_path), STEPS, 1501, 700, 0]
-    before = misses()
+    before = misses(cluster)
     checksum = cluster.run(0, command).stdout.split()[-1]
-    assert misses() - before < STEPS * PAGES / 8
+    assert misses(cluster) - before < STEPS * PAGES / 8
     with BareKernel() as bare:
         assert checksum == bare.run(0, command).stdout.split()[-1]
+
+
+def test_a_bound_that_the_kernel_may_change_proves_nothing(cluster, tmp_path):
+    before = misses(cluster)
+    status = cluster.run(0, [build("awaited.c", "-O2", tmp_path), 1, 1501, 700, 0], check=False).returncode
+    if status == 77:
+        pytest.skip("this kernel has no asynchronous reads")
+    assert status == 0
+    assert misses(cluster) - before >= PAGES
 
 
 def test_an_unproven_page_costs_one_sleep(cluster, tmp_path):

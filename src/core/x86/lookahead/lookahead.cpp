@@ -28,9 +28,9 @@ struct KeptProof {
 
 // The inputs that differ now. Empty if some of them cannot be ignored.
 std::optional<Ignored> changes_since(const KeptProof& kept, View& view, const ThreadStart& start) {
-  if (start.fs_base != kept.start.fs_base || start.handlers != kept.start.handlers ||
-      start.crash_handler != kept.start.crash_handler || start.general[kRsp] != kept.start.general[kRsp] ||
-      (start.flags & kDirectionFlag) != 0 ||
+  if (start.fs_base != kept.start.fs_base || start.rseq != kept.start.rseq ||
+      start.handlers != kept.start.handlers || start.crash_handler != kept.start.crash_handler ||
+      start.general[kRsp] != kept.start.general[kRsp] || (start.flags & kDirectionFlag) != 0 ||
       std::ranges::any_of(kept.evidence.regions,
                           [&](const Region& old) { return view.region(old.start) != old; }))
     return std::nullopt;
@@ -85,11 +85,13 @@ struct LookAhead::Parts {
   CodeCache code;
   absl::flat_hash_map<std::pair<uint64_t, uint64_t>, KeptProof> kept;  // by rip and page
 
-  KeptProof run(Process& process, const ThreadStart& start, const Ignored& ignored, uint64_t budget) {
+  KeptProof run(Process& process, const ThreadStart& start, const Ignored& ignored, const Effort& effort) {
     if (code.stale || code.ops.size() > kMostOps) code = {};
     View view(process, code);
-    Proof proof = Runner(view, budget, kStepsForAPage).prove(start, ignored);
-    return {start, ignored, view.evidence(), std::move(proof)};
+    Proof proof = Runner(view, effort, kStepsForAPage).prove(start, ignored);
+    code.stale |= process.was_refused();
+    return {start, ignored, proof.steps < kStepsWorthKeeping ? Evidence() : view.evidence(),
+            std::move(proof)};
   }
 };
 
@@ -98,7 +100,7 @@ LookAhead::~LookAhead() = default;
 
 // A time step differs from the last in a few counters. Once it has given the same pages, it is proven again
 // with those unknown, and that proof serves the later steps.
-Proof LookAhead::prove(Process& process, const ThreadStart& start, uint64_t address, uint64_t budget) {
+Proof LookAhead::prove(Process& process, const ThreadStart& start, uint64_t address, const Effort& effort) {
   const std::pair key(start.rip, address / kPageSize);
   const auto old = parts_->kept.find(key);
   std::optional<Ignored> changes;
@@ -106,13 +108,15 @@ Proof LookAhead::prove(Process& process, const ThreadStart& start, uint64_t addr
     View view(process, parts_->code);
     changes = changes_since(old->second, view, start);
     old->second.proof.steps = view.cost();
+    old->second.proof.wasted = 0;
     if (changes && changes->empty()) return old->second.proof;
   }
 
-  KeptProof made = parts_->run(process, start, {}, budget);
-  if (parts_->code.stale) made = parts_->run(process, start, {}, budget);
+  KeptProof made = parts_->run(process, start, {}, effort);
+  if (process.was_refused()) return {};
+  if (parts_->code.stale) made = parts_->run(process, start, {}, effort);
   Proof proof = made.proof;
-  if (proof.steps < kStepsWorthKeeping || proof.stop == Stop::Budget ||
+  if (proof.steps < kStepsWorthKeeping || proof.stop == Stop::Budget || proof.stop == Stop::Content ||
       made.evidence.memory.size() > kMostRunsOfEvidence)
     return proof;
   if (changes && proof.writes == old->second.proof.writes) {
@@ -122,10 +126,13 @@ Proof LookAhead::prove(Process& process, const ThreadStart& start, uint64_t addr
     changes->vectors |= last.ignored.vectors;
     changes->flags |= last.ignored.flags;
     changes->memory.insert(changes->memory.end(), last.ignored.memory.begin(), last.ignored.memory.end());
-    KeptProof wider = parts_->run(process, start, *changes, budget);
-    if (wider.proof.writes == proof.writes && wider.proof.reads == proof.reads) made = std::move(wider);
+    KeptProof wider = parts_->run(process, start, *changes, effort);
+    if (wider.proof.steps >= kStepsWorthKeeping && wider.proof.writes == proof.writes &&
+        wider.proof.reads == proof.reads)
+      made = std::move(wider);
     made.widenings = last.widenings + 1;
   }
+  if (process.was_refused()) return {};
   if (old == parts_->kept.end() && parts_->kept.size() == kMostKeptProofs)
     parts_->kept.erase(parts_->kept.begin());
   parts_->kept[key] = std::move(made);
@@ -136,7 +143,7 @@ bool stores_soon(std::string_view code, const ThreadStart& start, uint64_t addre
   Glimpse process(code, start.rip);
   CodeCache decoded;
   View view(process, decoded);
-  return std::ranges::any_of(Runner(view, kStepsToAnUpdate, 0).prove(start, {}).writes,
+  return std::ranges::any_of(Runner(view, {kStepsToAnUpdate}, 0).prove(start, {}).writes,
                              [&](Span span) { return span.start <= address && address < span.end; });
 }
 

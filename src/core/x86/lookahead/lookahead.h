@@ -16,8 +16,8 @@ class LookAhead {
   LookAhead();
   ~LookAhead();
 
-  // The thread waits for the page at `address`. `budget` is in steps, and each proven page adds to it.
-  Proof prove(Process& process, const ThreadStart& start, uint64_t address, uint64_t budget);
+  // The thread waits for the page at `address`.
+  Proof prove(Process& process, const ThreadStart& start, uint64_t address, const Effort& effort);
 
  private:
   struct Parts;

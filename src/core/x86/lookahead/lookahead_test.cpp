@@ -121,7 +121,7 @@ class Foresee : public testing::Test {
       if (foreseen.contains(page) && below(16) != 0) continue;
       count += foreseen.contains(page) ? 0 : 1;
       Snapshot process(write);
-      for (const Span span : ahead_.prove(process, write.registers, page * kPageSize, 5000).writes) {
+      for (const Span span : ahead_.prove(process, write.registers, page * kPageSize, {5000}).writes) {
         const auto base = reinterpret_cast<uint64_t>(area);
         if (span.end <= base || span.start >= base + kBytes) continue;
         for (size_t next = (span.start - base) / kPageSize; next * kPageSize < span.end - base; ++next) {
@@ -253,7 +253,7 @@ TEST(KeptProofs, ServeAgainUnlessAnInputThatMattersHasChanged) {
     std::memcpy(&write.stack[128], &laps, 8);
     std::memcpy(&write.stack[136], &step, 8);
     Snapshot process(write);
-    return ahead.prove(process, write.registers, 0x1000'0000, 60'000);
+    return ahead.prove(process, write.registers, 0x1000'0000, {60'000});
   };
   const Proof first = prove(1, 1025);
   EXPECT_EQ(first.writes, std::vector<Span>({{0x1000'0000, 0x1010'1000}}));

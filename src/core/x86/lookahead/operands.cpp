@@ -8,7 +8,6 @@ namespace keyspan::x86::ahead {
 namespace {
 
 constexpr uint64_t kAddressLimit = uint64_t{1} << 56;
-constexpr uint64_t kThreadHeader = 0x40;  // bytes, from the thread pointer on
 
 }  // namespace
 
@@ -56,8 +55,6 @@ Value Runner::load(State& state, Op& op, const Value& address, unsigned size, bo
   if (address.width != 0) return kUnknown;
   if (op.fs && address == Value{fs_base_ + 0x28})
     return view_.original(address.now, size);  // the stack's guard
-  // It may be the processor's number, which the kernel rewrites. Each version of libc keeps that elsewhere.
-  if (op.fs && size == 4 && address.now - fs_base_ >= kThreadHeader) return kUnknown;
   const Region where = view_.region(address.now);
   if (address.now + size > where.end) return kUnknown;
   if (where.kind == Kind::Segment) {
@@ -69,7 +66,7 @@ Value Runner::load(State& state, Op& op, const Value& address, unsigned size, bo
   if (address.moving())
     return size == 8 && op.what < Do::LaneMove ? row_pointer(state, address, where) : kUnknown;
   if (!where.writable) return view_.original(address.now, size);
-  for (const Span& flag : flags_of_handlers_) {
+  for (const Span& flag : changing_) {
     if (address.now < flag.end && flag.start < address.now + size) return kUnknown;
   }
   const Value value = peek(state, address.now, size);
@@ -98,7 +95,7 @@ Value Runner::row_pointer(State& state, const Value& address, const Region& wher
     view_.charge(laps / 4);
   }
   const uint64_t reach = (laps - 1) * std::abs(stride);
-  for (const Span& flag : flags_of_handlers_) {
+  for (const Span& flag : changing_) {
     if (address.now - reach < flag.end && flag.start < address.now + reach + 8) return kUnknown;
   }
   const Span table =

@@ -8,12 +8,18 @@ namespace keyspan::x86::ahead {
 namespace {
 
 constexpr uint64_t kFirstBudget = 60'000;
+constexpr uint64_t kLargestBudget = 200'000;  // that is still raised
 constexpr uint64_t kBudgetOfARead = 8000;  // in which to come to a write
-constexpr uint64_t kStepsForAMiss = 3000;  // on a fast network
-constexpr uint64_t kStepsToBegin = 2000;   // two wake-ups, and a list of the mappings
-constexpr unsigned kMostFailures = 11;
+constexpr uint64_t kStepsToBegin = 300;
+constexpr uint64_t kStepsToHandOver = 1700;  // two wake-ups, and a list of the mappings
+constexpr unsigned kMostFailures = 13;
 constexpr unsigned kFailuresOfAReader = 6;  // for one proof that finds no write at all
 constexpr size_t kMostSites = 4096;
+constexpr unsigned kMostPlacesAtOneRip = 8;
+
+// What exploring may waste for each miss. It halves each time, this often.
+constexpr uint64_t kFirstWaste = 2000;
+constexpr unsigned kMostHalvings = 5;
 
 // One place, such as memcpy, may serve both short writes and long ones. So a sweep ends a rest sooner.
 constexpr uint64_t kShortestSweep = 8;
@@ -21,21 +27,44 @@ constexpr uint64_t kHasteInASweep = 8;
 
 }  // namespace
 
-std::optional<uint64_t> Pace::on_miss(uint64_t rip, uint64_t address, bool writes) {
+std::optional<Pace::Plan> Pace::on_miss(uint64_t rip, uint64_t stack, uint64_t address, bool writes) {
   const uint64_t page = address / kPageSize, last = std::exchange(last_page_, page);
   in_a_row_ = page == last + 1 || page == last - 1 ? in_a_row_ + 1 : 0;
-  if (sites_.size() > kMostSites) sites_.clear();
-  Site& site = sites_[rip];
+  if (sites_.size() > kMostSites) sites_.clear(), places_at_.clear();
+  Place place(rip, stack);
+  if (!sites_.contains(place) && places_at_[rip]++ >= kMostPlacesAtOneRip) place.second = 0;
+  Site& site = sites_[place];
   if (site.budget == 0) site.budget = writes ? kFirstBudget : kBudgetOfARead;
-  if (site.rest == 0) return site.budget;
-  site.rest -= std::min(site.rest, writes && in_a_row_ >= kShortestSweep ? kHasteInASweep : 1);
-  return std::nullopt;
+  if (site.until_exploring > 0) --site.until_exploring;
+  if (site.rest > 0) {
+    site.rest -= std::min(site.rest, writes && in_a_row_ >= kShortestSweep ? kHasteInASweep : 1);
+    return std::nullopt;
+  }
+  planned_ = place;
+  explores_ = site.until_exploring == 0;
+  if (explores_) return Plan{{site.budget}, site.explorations > 0 && site.cost_to_explore < kBriefSteps};
+  return Plan{{.budget = site.budget, .useful = std::ranges::max(site.useful)},
+              site.usual_cost < kBriefSteps};
 }
 
-void Pace::on_proof(uint64_t rip, const Proof& proof, uint64_t saved) {
-  Site& site = sites_[rip];
-  const uint64_t cost = proof.steps + kStepsToBegin;
-  if (proof.stop == Stop::Budget && saved > 0) site.budget = std::min(4 * site.budget, 16 * kFirstBudget);
+void Pace::on_proof(const Proof& proof, uint64_t saved) {
+  Site& site = sites_[planned_];
+  site.usual_cost = proof.steps;
+  if (explores_) {
+    site.useful = {proof.useful, site.useful[0]};
+    site.cost_to_explore = proof.steps;
+    ++site.explorations;
+    if (proof.wasted > proof.useful) {
+      site.usual_cost -= proof.wasted;
+      site.until_exploring = (proof.wasted << std::min(site.explorations - 1, kMostHalvings)) / kFirstWaste;
+    }
+  }
+  const uint64_t cost =
+      site.usual_cost + kStepsToBegin + (site.usual_cost < kBriefSteps ? 0 : kStepsToHandOver);
+  if (proof.stop == Stop::Budget && saved > 0 && site.budget < kLargestBudget) {
+    site.budget *= 4;
+    site.until_exploring = 0;
+  }
   if (saved * kStepsForAMiss >= cost) {
     site.failures = 0;
     return;

@@ -8,24 +8,44 @@
 
 namespace keyspan::x86::ahead {
 
-// Decides which of a thread's misses get a proof. It spends less and less on a place in the code where proofs
-// cost more than the waits that they save.
+// Decides which of a thread's misses get a proof, and how far it goes. Now and then one *explores* as far as
+// it can. The others from that place in the code stop soon after where it found its last pages. Less and less
+// is spent on a place where proofs cost more than the waits that they save.
 class Pace {
  public:
-  // The budget for a proof at this miss, if it is to have one.
-  std::optional<uint64_t> on_miss(uint64_t rip, uint64_t address, bool writes);
+  // A proof that takes no more is quicker than waking another thread to make it.
+  static constexpr uint64_t kBriefSteps = 3000;
 
-  // The proof spared the thread `saved` more misses.
-  void on_proof(uint64_t rip, const Proof& proof, uint64_t saved);
+  struct Plan {
+    Effort effort;
+    bool brief = false;  // probably
+  };
+
+  // Empty if this miss is to have no proof.
+  std::optional<Plan> on_miss(uint64_t rip, uint64_t stack, uint64_t address, bool writes);
+
+  // The proof for the last miss that had a plan spared the thread `saved` more.
+  void on_proof(const Proof& proof, uint64_t saved);
 
  private:
+  // The stack pointer tells most callers of one function, such as memcpy, apart.
+  using Place = std::pair<uint64_t, uint64_t>;
+
   struct Site {
     uint64_t budget = 0;
     uint64_t rest = 0;  // misses to let pass
     unsigned failures = 0;
+
+    uint64_t until_exploring = 0;  // misses
+    unsigned explorations = 0;
+    std::array<uint64_t, 2> useful{};  // in the last two of them
+    uint64_t usual_cost = 0, cost_to_explore = 0;
   };
 
-  absl::flat_hash_map<uint64_t, Site> sites_;
+  absl::flat_hash_map<Place, Site> sites_;
+  absl::flat_hash_map<uint64_t, unsigned> places_at_;  // by rip
+  Place planned_;
+  bool explores_ = false;
   uint64_t last_page_ = 0;
   uint64_t in_a_row_ = 0;
 };

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "x86/program.h"
@@ -43,6 +44,9 @@ class Process {
 
   // Never asked of a segment.
   virtual bool read_page(uint64_t address, char* out) = 0;
+
+  // Whether it has left a question unanswered for now. Nothing that was learnt meanwhile is kept.
+  virtual bool was_refused() const { return false; }
 };
 
 inline constexpr int kVectors = 32;
@@ -57,6 +61,7 @@ struct ThreadStart {
   std::array<std::array<uint64_t, 2>, kVectors> vectors{};  // compilers spill integers to them
   std::vector<uint64_t> handlers;                           // of signals, but for the next
   uint64_t crash_handler = 0;  // probably ends the process, so it need not be understood in full
+  Span rseq;                   // the kernel writes it
 };
 
 // Inputs that a proof takes as unknown, so that it holds whatever they are.
@@ -83,6 +88,18 @@ enum class Stop : uint8_t {
   Far,   // enough pages are proven
   Idle,  // it has long found no more
   Endless,
+  Content,  // it has gone well past where earlier ones found their last pages
+};
+
+inline constexpr uint64_t kStepsForAMiss = 3000;  // on a fast network
+
+// What a proof may cost, in steps.
+struct Effort {
+  uint64_t budget = 0;  // each proven page adds to it
+  uint64_t most = 1'500'000;
+
+  // Proof::useful of earlier proofs from this place. Without it, the proof goes as far as it can.
+  std::optional<uint64_t> useful;
 };
 
 struct Proof {
@@ -90,7 +107,9 @@ struct Proof {
   std::vector<Span> reads;   // the same, but only likely
   Stop stop = Stop::Instruction;
   uint64_t stop_rip = 0;
-  uint64_t steps = 0;  // its cost, in instructions of about 45 ns
+  uint64_t steps = 0;   // its cost, in instructions of about 45 ns
+  uint64_t useful = 0;  // how many it had run when it found the last pages that were worth their cost
+  uint64_t wasted = 0;  // and after that
 };
 
 }  // namespace keyspan::x86::ahead

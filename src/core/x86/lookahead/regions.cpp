@@ -6,7 +6,9 @@
 
 namespace keyspan::x86::ahead {
 
-// A private mapping of a file shows others' changes to it, so only programs and libraries count as steady.
+// Memory is steady only if it is of a kind that is known to be: a program's or a library's file, generated
+// code, or the variables of a thread that is alone. Being private is not enough. A data file shows others'
+// changes, and the kernel keeps its clock in pages that look private and read-only.
 std::vector<Region> parse_regions(const std::string& maps, bool alone) {
   using Kind = Region::Kind;
   using FileId = std::pair<uint64_t, uint64_t>;  // its device and inode
@@ -28,17 +30,16 @@ std::vector<Region> parse_regions(const std::string& maps, bool alone) {
     device |= std::strtoull(at + 1, &at, 16);
     File& file = files[ids.emplace_back(device, std::strtoull(at, &at, 10))];
     if (offset == 0) file.start = region.start;
-    file.has_code |= modes[2] == 'x' || ids.back().second == 0;
-    region.file_start = file.start;
+    file.has_code |= modes[2] == 'x';
+    if (ids.back().second != 0) region.file_start = file.start;
     region.writable = modes[1] == 'w';
-    // The kernel keeps changing the clock's pages, though they look private and read-only.
-    const bool is_clock = std::string_view(at, &maps[end] - at).find("[vvar") != std::string_view::npos;
-    if (modes[0] == 'r' && modes[3] == 'p' && !is_clock)
+    if (modes[0] == 'r' && modes[3] == 'p' && (ids.back().second != 0 || region.writable || modes[2] == 'x'))
       region.kind = alone || !region.writable ? Kind::Steady : Kind::Unsteady;
     regions.push_back(region);
   }
   for (size_t i = 0; i < regions.size(); ++i) {
-    if (regions[i].kind == Kind::Steady && !files[ids[i]].has_code) regions[i].kind = Kind::Unsteady;
+    if (regions[i].kind == Kind::Steady && ids[i].second != 0 && !files[ids[i]].has_code)
+      regions[i].kind = Kind::Unsteady;
   }
   return regions;
 }

@@ -6,13 +6,13 @@ namespace keyspan::x86::ahead {
 
 namespace {
 
-constexpr uint64_t kMostSteps = 1'500'000;  // whatever it earns
-
 // Giving up costs at most one more miss. So a proof that has found this many pages goes on without another
 // only for about the time of two misses, or for long enough to try the next loop of a nest.
 constexpr uint64_t kPagesToBeContent = 16;
 constexpr uint64_t kIdleSteps = 6000;
 constexpr uint64_t kGrowthOfANest = 5;
+
+constexpr uint64_t kStepsToSpare = 150;
 
 constexpr uint64_t kRedZone = 128;
 
@@ -21,9 +21,11 @@ constexpr uint64_t kRedZone = 128;
 Proof Runner::prove(const ThreadStart& start, const Ignored& ignored) {
   if ((start.flags & kDirectionFlag) != 0) return {};
   fs_base_ = start.fs_base;
+  changing_ = {start.rseq};
+  if (effort_.useful) go_well_past(*effort_.useful);
   stack_ = view_.region(start.general[kRsp]);
-  if (start.crash_handler != 0) survey_handlers(view_, {start.crash_handler}, fs_base_, flags_of_handlers_);
-  if (!survey_handlers(view_, start.handlers, fs_base_, flags_of_handlers_)) view_.distrust_variables();
+  if (start.crash_handler != 0) survey_handlers(view_, {start.crash_handler}, fs_base_, changing_);
+  if (!survey_handlers(view_, start.handlers, fs_base_, changing_)) view_.distrust_variables();
 
   State state;
   for (int i = 0; i < 16; ++i)
@@ -39,14 +41,18 @@ Proof Runner::prove(const ThreadStart& start, const Ignored& ignored) {
   state.at.op = view_.op_at(start.rip);
   run(state, [](const State&) { return false; });
   if (why_ == Stop::Budget && steps_ > idle_at_) why_ = Stop::Idle;
+  if (why_ == Stop::Budget && steps_ > content_at_) why_ = Stop::Content;
   publish();
-  return {written_.spans(), read_.spans(), why_, why_rip_, steps_ + view_.cost()};
+  return {written_.spans(), read_.spans(),         why_, why_rip_, steps_ + view_.cost(),
+          useful_.steps,    steps_ - useful_.steps};
 }
 
 bool Runner::is_spent() const {
-  return steps_ > idle_at_ ||
-         steps_ + view_.cost() > std::min(budget_ + reward_ * written_.count, kMostSteps);
+  return steps_ > std::min(idle_at_, content_at_) ||
+         steps_ + view_.cost() > std::min(effort_.budget + reward_ * written_.count, effort_.most);
 }
+
+void Runner::go_well_past(uint64_t steps) { content_at_ = steps + steps / 2 + kStepsToSpare; }
 
 Runner::Flow Runner::stop(Stop why) {
   if (!std::exchange(failed_, true)) why_ = why, why_rip_ = rip_;
@@ -85,6 +91,11 @@ void Runner::publish() {
   }
   if (written_.count > before && written_.count >= kPagesToBeContent)
     idle_at_ = kGrowthOfANest * steps_ + kIdleSteps;
+  if (const uint64_t worth = written_.count * kStepsForAMiss;
+      worth - useful_.worth > steps_ - useful_.steps) {
+    useful_ = {steps_, worth};
+    if (effort_.useful && steps_ > *effort_.useful) go_well_past(steps_);
+  }
   if (written_.count >= kMostPages) stop(Stop::Far);
 }
 

@@ -19,8 +19,8 @@ struct Limit {
 // Makes one proof, by running a thread's code on what can be known of its values.
 class Runner {
  public:
-  // It may take `budget` steps, and `reward` more for each page that it finds written.
-  Runner(View& view, uint64_t budget, uint64_t reward) : view_(view), budget_(budget), reward_(reward) {}
+  // Each page that it finds written adds `reward` to its budget.
+  Runner(View& view, const Effort& effort, uint64_t reward) : view_(view), effort_(effort), reward_(reward) {}
 
   Proof prove(const ThreadStart& start, const Ignored& ignored);
 
@@ -75,6 +75,7 @@ class Runner {
   // runner.cpp
   Flow stop(Stop why);
   void publish();
+  void go_well_past(uint64_t steps);
   bool is_spent() const;
 
   // False if it stopped before it was `done`.
@@ -154,14 +155,18 @@ class Runner {
   };
 
   View& view_;
-  const uint64_t budget_, reward_;
+  const Effort effort_;
+  const uint64_t reward_;
   uint64_t fs_base_ = 0;
   Region stack_;
   absl::flat_hash_map<std::pair<uint64_t, int64_t>, uint64_t> tables_;  // how many entries are linear
-  std::vector<Span> flags_of_handlers_;
+  std::vector<Span> changing_;  // words of steady memory that handlers or the kernel write
 
   uint64_t steps_ = 0, deadline_ = UINT64_MAX, rip_ = 0, why_rip_ = 0;
-  uint64_t idle_at_ = UINT64_MAX;
+  uint64_t idle_at_ = UINT64_MAX, content_at_ = UINT64_MAX;
+  struct {
+    uint64_t steps = 0, worth = 0;
+  } useful_;
   bool failed_ = false, scouting_ = false, in_vector_op_ = false, has_written_ = false;
   Stop why_ = Stop::Instruction;
   struct {

@@ -33,6 +33,9 @@ struct mm_struct {
   atomic64_t pgtables_bytes;
   int map_count;
   struct rw_semaphore mmap_lock;
+  atomic64_t pinned_vm;
+  void* ioctx_table;
+  void* notifier_subscriptions;
 };
 struct userfaultfd_ctx {
   struct wait_queue_head fault_wqh;
@@ -92,6 +95,18 @@ struct task_struct {
   struct task_struct* group_leader;
   struct list_head children;
   struct list_head ptraced;
+  void* io_uring;
+};
+struct rseq_data {
+  void* usrptr;
+  __u32 len;
+};
+struct task_struct___new {
+  struct rseq_data rseq;
+};
+struct task_struct___old {
+  void* rseq;
+  __u32 rseq_len;
 };
 struct vm_area_struct {
   unsigned long vm_start;
@@ -214,6 +229,24 @@ static __always_inline void read_vectors(struct task_struct* task) {
   if (error == 0) call.thread.known_vectors |= 0xffff0000;
 }
 
+static __always_inline void find_other_writers(const struct task_struct* task) {
+  const struct mm_struct* memory = BPF_CORE_READ(task, mm);
+#define HAS(owner, field) (bpf_core_field_exists((owner)->field) && BPF_CORE_READ(owner, field) != 0)
+  call.thread.has_transfers = HAS(task, io_uring) || HAS(memory, ioctx_table) ||
+                              HAS(memory, pinned_vm.counter) || HAS(memory, notifier_subscriptions);
+#undef HAS
+  const struct task_struct___new* newer = (const void*)task;
+  const struct task_struct___old* older = (const void*)task;
+  call.thread.rseq_start = call.thread.rseq_end = 0;
+  if (bpf_core_field_exists(newer->rseq.len)) {
+    call.thread.rseq_start = (__u64)BPF_CORE_READ(newer, rseq.usrptr);
+    call.thread.rseq_end = call.thread.rseq_start + BPF_CORE_READ(newer, rseq.len);
+  } else if (bpf_core_field_exists(older->rseq_len)) {
+    call.thread.rseq_start = (__u64)BPF_CORE_READ(older, rseq);
+    call.thread.rseq_end = call.thread.rseq_start + BPF_CORE_READ(older, rseq_len);
+  }
+}
+
 static __always_inline void read_the_rest(struct task_struct* task, const struct pt_regs* saved) {
   const char* actions =
       (const char*)BPF_CORE_READ(task, sighand) + bpf_core_field_offset(struct sighand_struct, action);
@@ -221,6 +254,7 @@ static __always_inline void read_the_rest(struct task_struct* task, const struct
     bpf_probe_read_kernel(&call.thread.handlers[i], sizeof(__u64),
                           actions + i * bpf_core_type_size(struct k_sigaction));
   read_vectors(task);
+  find_other_writers(task);
   const __u64 length = bytes_to_read(task, saved);
   call.thread.read_start = saved->si;
   call.thread.read_end = saved->si + length;

@@ -80,7 +80,8 @@ void NodeMemory::on_trap(Space& space, const Mapping& mapping, const Trap& trap)
   }
   const pid_t host = wiring_.cache->wants_proof(fault) ? own_thread(space, fault.thread) : 0;
   if (host == 0) return wiring_.cache->fault(fault);
-  prover_.prove(fault, space, host, spaces_.user(space.id()), trap.address);
+  prover_.prove(fault, space, {spaces_.owner(space.id()).host_pid, host}, spaces_.user(space.id()),
+                trap.address);
 }
 
 void NodeMemory::on_proof(const Fault& fault, std::optional<pages::Prospect> prospect) {

@@ -36,7 +36,10 @@ class Userfault {
     return way == Way::Aside ? bounded_(std::move(call)) : std::nullopt;
   }
 
-  // The same for a series of requests, which `call` makes through the Userfault that it is given.
+  // Whether attempt() would make a short call on this thread.
+  bool is_free() { return way_for(0) == Way::Here; }
+
+  // attempt() for a series of requests, which `call` makes through the Userfault that it is given.
   template <class Call>
   auto attempt_series(Call call) -> std::optional<decltype(call(*this))> {
     Userfault direct = *this;

@@ -6,26 +6,89 @@
 #include "x86/lookahead/regions.h"
 
 namespace keyspan::pager {
+namespace {
 
 using x86::ahead::Region;
+using x86::ahead::Span;
 
-LiveProcess::LiveProcess(pid_t thread, bool alone, std::span<const Mapping> segments)
-    : segments_(segments),
-      regions_(x86::ahead::parse_regions(os::read_proc(thread, "maps"), alone)),
-      memory_(os::open_proc(thread, "mem")) {}
+// A page of a file is taken to stay in memory for this long after it was read.
+constexpr Duration kPresence = 200ms;
+
+auto identity(const KernelMapping& mapping) {
+  return std::tie(mapping.start, mapping.end, mapping.first, mapping.inode, mapping.device, mapping.writable);
+}
+
+}  // namespace
+
+void LiveProcess::begin(const Setting& setting) {
+  if (setting.alone != setting_.alone) known_.clear();
+  setting_ = setting;
+  refused_ = false;
+  used_.clear();
+  anonymous_.clear();
+  if (setting.on_loop != nullptr) return;
+  absl::erase_if(read_at_, [&](const auto& entry) { return setting.now - entry.second > kPresence; });
+  listed_ = x86::ahead::parse_regions(os::read_proc(thread_, "maps"), setting.alone);
+  absl::erase_if(known_, [&](const auto& entry) {
+    return !std::ranges::binary_search(listed_, entry.first, {}, &Region::start);
+  });
+  if (!memory_) memory_ = os::open_proc(thread_, "mem");
+}
+
+void LiveProcess::remember_mappings() {
+  for (const Region& region : used_) {
+    if (region.kind == Region::Kind::Foreign) continue;
+    const KernelMapping now = mappings_.at(region.start).value_or(KernelMapping{});
+    if (now.start == region.start && now.end == region.end && (now.writable != 0) == region.writable)
+      known_[now.start] = {now, region};
+  }
+}
+
+Region LiveProcess::listed_region(uint64_t address) {
+  const auto found = std::ranges::upper_bound(listed_, address, {}, &Region::end);
+  if (found == listed_.end() || address < found->start) return {};
+  if (std::ranges::find(used_, *found) == used_.end()) used_.push_back(*found);
+  return *found;
+}
+
+Region LiveProcess::known_region(uint64_t address) {
+  const std::optional<KernelMapping> now = mappings_.at(address);
+  refused_ |= !now;
+  if (!now || now->readable == 0) return {};
+  if (now->shared != 0) return {now->start, now->end, Region::Kind::Foreign, now->writable != 0};
+  if (now->inode == 0 && now->writable != 0) {
+    anonymous_.push_back({now->start, now->end});
+    return {now->start, now->end, setting_.alone ? Region::Kind::Steady : Region::Kind::Unsteady, true};
+  }
+  const auto known = known_.find(now->start);
+  if (known != known_.end() && identity(known->second.mapping) == identity(*now)) return known->second.region;
+  refused_ = true;
+  return {};
+}
 
 Region LiveProcess::region(uint64_t address) {
-  const auto found = std::ranges::upper_bound(regions_, address, {}, &Region::end);
-  if (found == regions_.end() || address < found->start) return {};
-  const auto segment = std::ranges::upper_bound(segments_, address, {}, &Mapping::end);
-  if (segment == segments_.end() || address < segment->start) return *found;
-  return {std::max(found->start, segment->start),
-          std::min({found->end, segment->end, segment->address_of(segment->segment_pages)}),
-          Region::Kind::Segment, found->writable && !segment->read_only};
+  const Region found = setting_.on_loop != nullptr ? known_region(address) : listed_region(address);
+  const auto segment = std::ranges::upper_bound(setting_.segments, address, {}, &Mapping::end);
+  if (found.end == 0 || segment == setting_.segments.end() || address < segment->start) return found;
+  return {std::max(found.start, segment->start),
+          std::min({found.end, segment->end, segment->address_of(segment->segment_pages)}),
+          Region::Kind::Segment, found.writable && !segment->read_only};
 }
 
 bool LiveProcess::read_page(uint64_t address, char* out) {
-  return pread(memory_.get(), out, pages::kPageSize, static_cast<off_t>(address)) == pages::kPageSize;
+  const bool is_anonymous =
+      std::ranges::any_of(anonymous_, [&](Span span) { return span.start <= address && address < span.end; });
+  if (setting_.on_loop != nullptr) {
+    const auto last = read_at_.find(address);
+    const bool is_present =
+        is_anonymous || (last != read_at_.end() && setting_.now - last->second <= kPresence);
+    refused_ = refused_ || !is_present || !memory_ || !setting_.on_loop->is_free();
+    if (refused_) return false;
+  }
+  if (pread(memory_.get(), out, pages::kPageSize, static_cast<off_t>(address)) != pages::kPageSize)
+    return false;
+  if (!is_anonymous) read_at_[address] = setting_.now;
+  return true;
 }
 
 }  // namespace keyspan::pager

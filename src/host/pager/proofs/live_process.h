@@ -1,24 +1,59 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "os/fd.h"
 #include "pager/address_spaces/memory_map.h"
+#include "pager/faults/userfault.h"
 #include "x86/lookahead/process.h"
 
 namespace keyspan::pager {
 
-// A process as /proc shows it. The program can make any call here wait for ever, so none is for the loop.
+// A thread's process, as its proofs see it one after another.
 class LiveProcess final : public x86::ahead::Process {
  public:
-  // The thread is `alone` if nobody else uses its address space.
-  LiveProcess(pid_t thread, bool alone, std::span<const Mapping> segments);
+  struct Setting {
+    bool alone = false;  // nobody but the thread writes its private memory
+    std::span<const Mapping> segments;
+    Time now;
+
+    // For a proof on the loop, which is refused whatever the program could make it wait for. Without this,
+    // any call may wait for ever.
+    Userfault* on_loop = nullptr;
+  };
+
+  LiveProcess(pid_t process, pid_t thread) : thread_(thread), mappings_(process) {}
+
+  void begin(const Setting& setting);
+
+  // On the loop, while the thread still sleeps after a proof elsewhere. Proofs on the loop can then use the
+  // mappings that it did, for as long as those stay the same.
+  void remember_mappings();
 
   x86::ahead::Region region(uint64_t address) override;
   bool read_page(uint64_t address, char* out) override;
+  bool was_refused() const override { return refused_; }
 
  private:
-  std::span<const Mapping> segments_;
-  std::vector<x86::ahead::Region> regions_;
+  struct Known {
+    KernelMapping mapping;
+    x86::ahead::Region region;
+  };
+
+  x86::ahead::Region listed_region(uint64_t address);
+  x86::ahead::Region known_region(uint64_t address);
+
+  const pid_t thread_;
+  ProcessMappings mappings_;
   os::Fd memory_;
+  absl::flat_hash_map<uint64_t, Known> known_;   // private mappings, by their starts
+  absl::flat_hash_map<uint64_t, Time> read_at_;  // by page
+
+  // Of the present proof.
+  Setting setting_;
+  bool refused_ = false;
+  std::vector<x86::ahead::Region> listed_, used_;
+  std::vector<x86::ahead::Span> anonymous_;
 };
 
 }  // namespace keyspan::pager

@@ -3,23 +3,24 @@
 #include <csignal>
 #include <cstring>
 
-#include "pager/proofs/live_process.h"
-
 namespace keyspan::pager {
 namespace {
 
 using pages::Prospect;
+using x86::ahead::Pace;
 using x86::ahead::Span;
 
 constexpr size_t kMostThreads = 256;
 constexpr ptrdiff_t kMostJobsOfAUser = 64;
 constexpr Duration kThreadMemory = 1min;
+constexpr uint64_t kMostStepsOnLoop = Pace::kBriefSteps * 3 / 2;
 constexpr uint64_t kMostCounted = 1024;  // misses, which pay for any proof
 
 x86::ahead::ThreadStart start_of(const SleepingThread& thread) {
   const auto is_function = [](uint64_t handler) { return handler > reinterpret_cast<uint64_t>(SIG_IGN); };
   x86::ahead::ThreadStart start{.flags = thread.flags, .rip = thread.rip, .fs_base = thread.fs_base};
   std::ranges::copy(thread.general, start.general.begin());
+  start.rseq = {thread.rseq_start, thread.rseq_end};
   start.known_vectors = thread.known_vectors;
   std::memcpy(&start.vectors, thread.vectors, sizeof(start.vectors));
   if (is_function(thread.handlers[SIGSEGV - 1])) start.crash_handler = thread.handlers[SIGSEGV - 1];
@@ -50,35 +51,53 @@ Prospect rest_of_read(const SleepingThread& thread, Space& space, uint64_t addre
 
 }  // namespace
 
-void Prover::prove(const pages::Fault& fault, Space& space, pid_t host, uid_t user, uint64_t address) {
+x86::ahead::Proof Prover::Tools::prove(const SleepingThread& start, uint64_t address,
+                                       const x86::ahead::Effort& effort, LiveProcess::Setting setting) {
+  setting.alone = start.users == 1 && start.has_transfers == 0;
+  process.begin(setting);
+  return ahead.prove(process, start_of(start), address, effort);
+}
+
+void Prover::prove(const pages::Fault& fault, Space& space, HostThread host, uid_t user, uint64_t address) {
   if (threads_.size() >= kMostThreads && !threads_.contains(fault.thread))
     threads_.erase(
         std::ranges::min_element(threads_, {}, [](const auto& entry) { return entry.second.last_miss; }));
   Thread& thread = threads_[fault.thread];
-  if (thread.last_miss == Time() || thread.space != space.id()) thread = {space.id(), ThreadRegisters(host)};
+  if (thread.last_miss == Time() || thread.space != space.id())
+    thread = {space.id(), ThreadRegisters(host.thread)};
   thread.last_miss = wiring_.now();
 
-  std::optional<uint64_t> budget;
+  std::optional<Pace::Plan> plan;
   if (const std::optional<SleepingThread> outside_calls = thread.registers.read()) {
-    budget = thread.pace.on_miss(outside_calls->rip, address, fault.access == pages::Access::Write);
-    if (!budget) return done_(fault, Prospect());
+    plan = thread.pace.on_miss(outside_calls->rip, outside_calls->general[x86::kRsp], address,
+                               fault.access == pages::Access::Write);
+    if (!plan) return done_(fault, Prospect());
   }
   const std::optional<SleepingThread> start = thread.registers.read_fully(address);
   if (!start) return done_(fault, Prospect());
   if (start->in_call != 0) return done_(fault, rest_of_read(*start, space, address));
   const bool is_stalled =
       std::ranges::any_of(jobs_, [&](const auto& job) { return job->fault.thread == fault.thread; });
-  if (!budget || is_stalled || std::ranges::count(jobs_, user, &Job::user) >= kMostJobsOfAUser)
+  if (!plan || is_stalled || std::ranges::count(jobs_, user, &Job::user) >= kMostJobsOfAUser)
     return done_(fault, Prospect());
 
-  if (thread.ahead == nullptr) thread.ahead = std::make_unique<x86::ahead::LookAhead>();
-  const std::shared_ptr<Job> job(new Job{fault, user, wiring_.now() + kPatience, *start,
-                                         space.layout().runs(), std::move(thread.ahead)});
-  const bool began = pool_.run([job, host, address, budget] {
-    {
-      LiveProcess process(host, job->start.users == 1, job->segments);
-      job->proof = job->ahead->prove(process, start_of(job->start), address, *budget);
+  std::vector<Mapping> segments = space.layout().runs();
+  if (plan->brief && thread.tools != nullptr) {
+    x86::ahead::Effort effort = plan->effort;
+    effort.most = kMostStepsOnLoop;
+    const x86::ahead::Proof proof = thread.tools->prove(
+        *start, address, effort, {.segments = segments, .now = wiring_.now(), .on_loop = &space.userfault()});
+    if (proof.steps < effort.most && !thread.tools->process.was_refused()) {
+      if (!has_slept(fault.thread, *start)) return done_(fault, std::nullopt);
+      return done_(fault, accept(thread, proof, segments));
     }
+  }
+
+  if (thread.tools == nullptr) thread.tools.reset(new Tools{{host.process, host.thread}});
+  const std::shared_ptr<Job> job(new Job{fault, space.id(), user, wiring_.now() + kPatience, *start,
+                                         std::move(segments), std::move(thread.tools)});
+  const bool began = pool_.run([job, address, effort = plan->effort, now = wiring_.now()] {
+    job->proof = job->tools->prove(job->start, address, effort, {.segments = job->segments, .now = now});
     job->done = true;
   });
   began ? jobs_.push_back(job) : done_(fault, Prospect());
@@ -91,23 +110,27 @@ void Prover::cancel(uint32_t thread) {
 }
 
 // It may only have been about to sleep at the start.
-bool Prover::has_slept(const Job& job) {
-  const auto thread = threads_.find(job.fault.thread);
+bool Prover::has_slept(uint32_t id, const SleepingThread& start) {
+  const auto thread = threads_.find(id);
   const std::optional<SleepingThread> now =
       thread == threads_.end() ? std::nullopt : thread->second.registers.read();
-  return now && now->sleeps - job.start.sleeps <= 1 && now->rip == job.start.rip &&
-         std::ranges::equal(now->general, job.start.general);
+  return now && now->sleeps - start.sleeps <= 1 && now->rip == start.rip &&
+         std::ranges::equal(now->general, start.general);
+}
+
+Prospect Prover::accept(Thread& thread, const x86::ahead::Proof& proof, std::span<const Mapping> segments) {
+  Prospect prospect{ranges_of(proof.writes, segments), ranges_of(proof.reads, segments)};
+  thread.pace.on_proof(proof, misses_spared(prospect));
+  return prospect;
 }
 
 Prospect Prover::accept(Job& job, bool is_valid) {
-  Prospect prospect;
-  if (is_valid)
-    prospect = {ranges_of(job.proof.writes, job.segments), ranges_of(job.proof.reads, job.segments)};
-  if (const auto thread = threads_.find(job.fault.thread); thread != threads_.end()) {
-    thread->second.ahead = std::move(job.ahead);
-    thread->second.pace.on_proof(job.start.rip, job.proof, misses_spared(prospect));
-  }
-  return prospect;
+  const auto thread = threads_.find(job.fault.thread);
+  if (thread == threads_.end() || thread->second.space != job.space) return {};
+  if (is_valid) job.tools->process.remember_mappings();
+  thread->second.tools = std::move(job.tools);
+  return accept(thread->second, is_valid ? job.proof : x86::ahead::Proof{.steps = job.proof.steps},
+                job.segments);
 }
 
 uint64_t Prover::misses_spared(const Prospect& prospect) const {
@@ -132,7 +155,7 @@ bool Prover::poll() {
   std::erase_if(jobs_, [&](const std::shared_ptr<Job>& job) {
     const bool done = job->done;
     const bool is_due = job->deadline != kNever && (done || job->deadline <= wiring_.now());
-    const bool is_valid = is_due && has_slept(*job);
+    const bool is_valid = is_due && has_slept(job->fault.thread, job->start);
     Prospect prospect = done ? accept(*job, is_valid) : Prospect();
     if (is_due) {
       due.emplace_back(job->fault, is_valid ? std::optional(std::move(prospect)) : std::nullopt);

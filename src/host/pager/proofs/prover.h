@@ -6,14 +6,16 @@
 
 #include "pager/address_spaces/space.h"
 #include "pager/proofs/detached_pool.h"
+#include "pager/proofs/live_process.h"
+#include "pager/remote_exec/code_reader.h"
 #include "pager/wiring.h"
 #include "x86/lookahead/lookahead.h"
 #include "x86/lookahead/pace.h"
 
 namespace keyspan::pager {
 
-// Finds out, off the loop, which pages a thread that waits for a page is bound to write next. The thread must
-// sleep until that is done, so its fault goes to the cache only afterwards.
+// Finds out which pages a thread that waits for a page is bound to write next. The thread must sleep until
+// that is done, so its fault goes to the cache only afterwards. Only brief proofs are made on the loop.
 class Prover {
  public:
   // There is no prospect if the thread has left its fault meanwhile.
@@ -21,8 +23,8 @@ class Prover {
 
   Prover(Wiring& wiring, Done done) : wiring_(wiring), done_(std::move(done)), pool_(wiring.loop) {}
 
-  // Calls `done`, now or within kPatience, unless the thread faults again first. `host` is its id here.
-  void prove(const pages::Fault& fault, Space& space, pid_t host, uid_t user, uint64_t address);
+  // Calls `done`, now or within kPatience, unless the thread faults again first.
+  void prove(const pages::Fault& fault, Space& space, HostThread host, uid_t user, uint64_t address);
 
   // The thread has run since its fault. If that is being proven, it is dropped.
   void cancel(uint32_t thread);
@@ -38,28 +40,38 @@ class Prover {
  private:
   static constexpr Duration kPatience = 250ms;
 
+  struct Tools {
+    x86::ahead::Proof prove(const SleepingThread& start, uint64_t address, const x86::ahead::Effort& effort,
+                            LiveProcess::Setting setting);
+
+    LiveProcess process;
+    x86::ahead::LookAhead ahead{};
+  };
+
   struct Thread {
     AddressSpaceId space{};
     ThreadRegisters registers;
     x86::ahead::Pace pace;
-    std::unique_ptr<x86::ahead::LookAhead> ahead;  // lent to its job
+    std::unique_ptr<Tools> tools;  // lent to its job
     Time last_miss;
   };
 
   struct Job {
     pages::Fault fault;
+    AddressSpaceId space{};
     uid_t user = 0;
     Time deadline;  // kNever once nobody waits for it
     SleepingThread start;
     std::vector<Mapping> segments;
 
     // The worker's, until it is `done`.
-    std::unique_ptr<x86::ahead::LookAhead> ahead;
+    std::unique_ptr<Tools> tools;
     x86::ahead::Proof proof;
     std::atomic<bool> done = false;
   };
 
-  bool has_slept(const Job& job);
+  bool has_slept(uint32_t id, const SleepingThread& start);
+  pages::Prospect accept(Thread& thread, const x86::ahead::Proof& proof, std::span<const Mapping> segments);
   pages::Prospect accept(Job& job, bool is_valid);
   uint64_t misses_spared(const pages::Prospect& prospect) const;
 
