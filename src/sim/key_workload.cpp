@@ -43,6 +43,8 @@ class KeyWorkload final : public Workload {
         }
       } else if (random_.percent(10)) {
         co_await pry(process, *space, index);
+      } else if (random_.percent(15)) {
+        co_await open_many(process, *space);
       } else if (choice < 2 || key.order.empty()) {
         co_await open(process, *space, key, choice == 0);
       } else {
@@ -91,8 +93,9 @@ class KeyWorkload final : public Workload {
     sysv::KeySpaceId id = sysv::kDefaultSpace;
     std::string name;
     std::vector<Key> keys;
-    bool at_risk = false;          // a removal of its name may have met it
-    Instant removed = kEndOfTime;  // when that was known to be complete
+    std::map<int32_t, int64_t> lasting;  // the ids of objects that nobody removes, by key
+    bool at_risk = false;                // a removal of its name may have met it
+    Instant removed = kEndOfTime;        // when that was known to be complete
   };
 
   struct Name {
@@ -194,6 +197,21 @@ class KeyWorkload final : public Workload {
     } else {
       sim_.require(!is_intact() || (space.at_risk && result.value == -EIDRM), "keys: a get gave {}",
                    result.value);
+    }
+  }
+
+  // Enough to make its node borrow the space's keys.
+  Task open_many(Process& process, Space& space) {
+    const int32_t first = 1000 * (number_ + 1) + 100;
+    for (int32_t key = first; key < first + int32_t{sysv::KeyBorrower::kMissesToBorrow}; ++key) {
+      const Instant began = sim_.now();
+      const sysv::Result result = co_await process.call(get(sysv::Kind::Queue, key, 0, IPC_CREAT | 0600));
+      if (!is_intact() || (space.at_risk && result.value == -EIDRM)) co_return;
+      sim_.require(space.removed > began, "keys: a get gave {} in space {}, after its removal", result.value,
+                   space.id);
+      sim_.require(
+          result.value >= 0 && space.lasting.try_emplace(key, result.value).first->second == result.value,
+          "keys: lasting key {} gave {}", key, result.value);
     }
   }
 

@@ -24,6 +24,7 @@ std::vector<Scenario> failover_scenarios();
 std::vector<Scenario> suspect_scenarios();
 std::vector<Scenario> hop_scenarios();
 std::vector<Scenario> lease_scenarios();
+std::vector<Scenario> loan_scenarios();
 std::vector<Scenario> page_scenarios();
 std::vector<Scenario> page_hop_scenarios();
 std::vector<Scenario> semaphore_scenarios();

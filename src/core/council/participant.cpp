@@ -305,6 +305,7 @@ void Participant::ask_for_head(ShardId shard, Epoch epoch, std::optional<ShardId
 void Participant::programs_gone(bool has_unsaved_pages) {
   impl_->lease_client().programs_gone(has_unsaved_pages);
 }
+void Participant::renew_soon() { impl_->lease_client().renew_soon(); }
 void Participant::note_stop() { impl_->lease_client().note_stop(); }
 void Participant::note_shard_answer() { impl_->lease_client().note_shard_answer(); }
 void Participant::force_recovery(bool even_in_a_minority) { impl_->force_recovery(even_in_a_minority); }

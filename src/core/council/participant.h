@@ -109,6 +109,9 @@ class Participant {
   // it has not already, and admits the node again. No on_expelled() follows for it.
   void programs_gone(bool has_unsaved_pages = false);
 
+  // Renew the lease before it is due. Sent once, and not at all if that could add to a leader's strain.
+  void renew_soon();
+
   // A shard has answered this node, so the loss of all of them can no longer pass for a reboot.
   void note_shard_answer();
 

@@ -123,6 +123,10 @@ class ShardPort {
   // Of this node's map.
   virtual MapVersion map_version() const { return 0; }
 
+  // The map of the last expulsion that this node's programs could know of. No head takes their later commands
+  // before it has that map.
+  virtual MapVersion horizon() const { return 0; }
+
   // False if an expelled origin's node is known to have lost its memory.
   virtual bool may_return(const Origin& /*expelled*/) const { return false; }
 

@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "base/overloaded.h"
 #include "base/probe.h"
+#include "council/timing.h"
 #include "pages/directory/directory.h"
 #include "sysv/home/table.h"
 
@@ -56,6 +57,10 @@ bool Node::poll() {
   for (int round = 0; round < kRoundsPerPoll; ++round) {
     if (router_.next_deadline() <= now) router_.tick();
     if (cache_.next_deadline() <= now) cache_.tick();
+    if (caller_ && caller_->next_deadline() <= now) {
+      worked = true;
+      caller_->tick();
+    }
     if (to_self_.empty()) break;
     worked = true;
     open_until(now + 2 * kTurn, to_self_);
@@ -68,8 +73,8 @@ bool Node::poll() {
 Time Node::next_deadline() const {
   if (!to_self_.empty() || !backlog_.empty() || links_.needs_flush() || shards_.has_copies_to_send())
     return Time::min();
-  return std::min(
-      {council_.next_deadline(), links_.next_deadline(), router_.next_deadline(), cache_.next_deadline()});
+  return std::min({council_.next_deadline(), links_.next_deadline(), router_.next_deadline(),
+                   cache_.next_deadline(), caller_ ? caller_->next_deadline() : kNever});
 }
 
 void Node::on_memory_reading(const replication::MemoryReading& reading) {
@@ -93,11 +98,18 @@ void Node::on_map_changed(const MapChange& change) {
 void Node::on_admitted(const Origin& origin, PidRange pids, Time deadline) {
   KS_CHECK(!caller_);
   caller_.emplace(map().settings, origin, clock_, router_, static_cast<sysv::PageHooks&>(*this));
+  caller_->keys().seek_contact = [this] { council_.renew_soon(); };
   origin_ = origin;
   router_.begin(origin, *caller_, cache_);
   cache_.begin(origin, router_);
   host_.on_admitted(pids, deadline);
   router_.catch_up();
+}
+
+// Only a leader that has just heard from most voters extends a lease.
+void Node::on_lease_extended(Time deadline) {
+  if (caller_) caller_->keys().vouch_until(clock_.now() + council::kWardSilence + council::kProbeTime);
+  host_.on_lease_extended(deadline);
 }
 
 void Node::programs_gone() {

@@ -115,7 +115,7 @@ class Node final : public NetworkListener,
 
   void on_map_changed(const MapChange& change) override;
   void on_admitted(const Origin& origin, PidRange pids, Time deadline) override;
-  void on_lease_extended(Time deadline) override { host_.on_lease_extended(deadline); }
+  void on_lease_extended(Time deadline) override;
   void on_expelled(const std::string& reason) override { host_.on_expelled(reason); }
   void on_refused(const std::string& reason) override { host_.on_refused(reason); }
   void on_removed(const std::string& reason, bool drained) override { host_.on_removed(reason, drained); }

@@ -27,6 +27,7 @@ class Router final : public ShardPort {
   void deposit(ShardId shard, Bytes command) override;
   bool is_headed_here(ShardId shard) const override;
   MapVersion map_version() const override { return map_.version; }
+  MapVersion horizon() const override { return horizon_; }
   bool may_return(const Origin& expelled) const override;
   std::optional<Incarnation> awaits_machine(ShardId shard) const override;
   void on_delivery(Delivery delivery);

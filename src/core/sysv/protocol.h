@@ -11,6 +11,7 @@
 #include "sysv/call.h"
 #include "sysv/keyspaces/space_protocol.h"
 #include "sysv/listing/listing.h"
+#include "sysv/loans/loan_protocol.h"
 #include "sysv/snapshots/snapshot_protocol.h"
 
 namespace keyspan::sysv {
@@ -215,9 +216,9 @@ struct Ping {
   KS_FIELDS(call)
 };
 
-using Command =
-    std::variant<Invoke, Update, EndUndo, Admit, Survey, Inspect, AttachNews, Freed, Recounted, Ping, Swept,
-                 AskRemoved, Reminder, Configure, Configured, Borrow, Lend, Delivered, Copy, ReadCopy, Adopt>;
+using Command = std::variant<Invoke, Update, EndUndo, Admit, Survey, Inspect, AttachNews, Freed, Recounted,
+                             Ping, Swept, AskRemoved, Reminder, Configure, Configured, Borrow, Lend,
+                             Delivered, Copy, ReadCopy, Adopt, BorrowKeys, ReturnKeys, ExpireLoans>;
 
 // ---- Notices ----
 
@@ -342,7 +343,7 @@ struct Crowded {
 struct Notice {
   using Body = std::variant<Done, Offer, NeedPermit, Verdict, Tally, std::vector<ObjectStatus>, Crowded,
                             AskAttachers, Free, Removed, AskRecount, Sweep, Remind, Reminder, SpaceConfig,
-                            NeedMemory, MemoryLoan, Expired>;
+                            NeedMemory, MemoryLoan, Expired, LoanNotice>;
 
   CallId call = 0;
   Body body;

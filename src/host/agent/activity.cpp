@@ -42,6 +42,7 @@ nlohmann::json activity(Agent& agent, uint32_t user) {
 
 nlohmann::json activity(Agent& agent) {
   const programs::Server* server = agent.server();
+  sysv::Caller* caller = agent.node().caller();
   const pages::CacheStats& pages = agent.node().cache().stats();
   const transport::Transport::Counters network = agent.transport().counters();
   const ClusterMap& map = agent.node().map();
@@ -56,6 +57,7 @@ nlohmann::json activity(Agent& agent) {
       {"speaks_for_cluster", agent.orphans().is_in_charge()},
       {"counters",
        {
+           {"gets_from_loans", caller != nullptr ? caller->keys().hits() : 0},
            {"page_faults", pages.faults},
            {"page_misses", pages.misses},
            {"page_visits", pages.remote_execs},

@@ -123,9 +123,8 @@ void LeaseClient::receive(const Address& from, const Answer& answer) {
   }
   const bool was_waiting = std::exchange(unanswered_since_, std::nullopt).has_value();
   if (was_waiting && is_content() && !hurried_) {
-    const bool has_lease_relay = context_.now() - receipt_at_ < kLeaderMemory;
     hello_at_ =
-        hello_sent_at_ + std::max(renewal(), kQuickRetry) + (has_lease_relay ? relay_patience() : 0ns);
+        hello_sent_at_ + std::max(renewal(), kQuickRetry) + (has_lease_relay() ? relay_patience() : 0ns);
   }
   if (!is_content()) hello_at_ = std::min(hello_at_, hello_sent_at_ + retry());
 }
@@ -255,6 +254,16 @@ bool LeaseClient::is_content() const {
 void LeaseClient::hurry() {
   hurried_ = true;
   hello_at_ = std::min(hello_at_, std::max(context_.now(), hello_sent_at_ + kHelloGap));
+}
+
+bool LeaseClient::has_lease_relay() const { return context_.now() - receipt_at_ < kLeaderMemory; }
+
+void LeaseClient::renew_soon() {
+  if (has_lease_relay()) {
+    relayed_at_ = context_.now();
+  } else if (!is_in_crowd() || leader_ == context_.self.address) {
+    hurry();
+  }
 }
 
 void LeaseClient::send_relayed() {

@@ -30,6 +30,7 @@ class LeaseClient {
   void withdraw(const Request& request);
   void programs_gone(bool has_unsaved_pages);
   void leave(const std::string& reason);  // calls the listener
+  void renew_soon();
   void note_shard_answer() { witness_ = true; }
   void note_stop() { stopping_ = true; }
   void when_map_is_current(std::function<void()> done);
@@ -60,6 +61,7 @@ class LeaseClient {
   void follow_own_record();
   Incarnation lease_wanted() const;
   bool is_content() const;
+  bool has_lease_relay() const;
   void hurry();
   bool ward_is_silent() const;
   void send_relayed();

@@ -30,6 +30,11 @@ bool is_inert(const Invoke& invoke) {
          (only_reads(invoke.request) || std::holds_alternative<Get>(invoke.request));
 }
 
+// Nodes that go round the shards begin at different ones.
+ShardId first_shard_of(const Origin& node, const Settings& settings) {
+  return shard_of_key(settings, Kind::Set, static_cast<int32_t>(node.incarnation));
+}
+
 }  // namespace
 
 Caller::Caller(const Settings& settings, const Origin& self, const Clock& clock, ShardPort& port,
@@ -37,8 +42,8 @@ Caller::Caller(const Settings& settings, const Origin& self, const Clock& clock,
     : settings_(settings),
       port_(port),
       pages_(pages),
-      private_homes_(port, settings.object_shards,
-                     shard_of_key(settings, Kind::Set, static_cast<int32_t>(self.incarnation))),
+      private_homes_(port, settings.object_shards, first_shard_of(self, settings)),
+      keys_(settings, clock, port, first_shard_of(self, settings)),
       expiry_policy_(clock, settings.object_shards),
       gatherer_(port, settings.object_shards) {}
 
@@ -111,7 +116,25 @@ void Caller::send(Invoke invoke) {
       control != nullptr && asks_for_info(*control)) {
     return answer_info(invoke.id, *control, invoke.subject.credentials.space);
   }
+  if (answer_from_loan(invoke)) return;
   if (std::optional<Invoke> driver = get_coalescer_.join(std::move(invoke))) send_home(std::move(*driver));
+}
+
+bool Caller::answer_from_loan(const Invoke& invoke) {
+  const auto* get = std::get_if<Get>(&invoke.request);
+  if (get == nullptr || get->key == IPC_PRIVATE || invoke.subject.tid == 0) return false;
+  const std::optional<int32_t> id = keys_.look_up(home_of(invoke), *get, invoke.subject.credentials);
+  if (id) {
+    hits_.emplace_back(invoke.id, *id);
+  } else {
+    calls_.at(invoke.id).searched = invoke.subject.credentials.space;
+  }
+  return id.has_value();
+}
+
+void Caller::tick() {
+  for (const auto& [call, id] : std::exchange(hits_, {})) finish(call, {id, {}, {}});
+  keys_.tick();
 }
 
 void Caller::answer_info(CallId call, const Control& control, KeySpaceId space) {
@@ -148,8 +171,10 @@ void Caller::send_home(Invoke invoke) {
   Pending& pending = calls_.at(invoke.id);
   const ShardId home = home_of(invoke);
   if (const auto* control = std::get_if<Control>(&invoke.request);
-      control != nullptr && control->command == IPC_RMID && control->kind != Kind::Segment)
-    private_homes_.on_removal(home);  // a segment outlives its removal
+      control != nullptr && control->command == IPC_RMID) {
+    keys_.note_removal(invoke.subject.credentials.space, control->kind, control->id);
+    if (control->kind != Kind::Segment) private_homes_.on_removal(home);  // a segment outlives its removal
+  }
   invoke.interrupted = pending.withdrawn ? kAbandoned : pending.interrupted;
   if (may_create(invoke.request)) pending.creation = std::make_unique<Creation>(Creation{invoke, home, {}});
   if (!pending.expiry) pending.expiry = expiry_policy_.first(home);
@@ -252,6 +277,7 @@ void Caller::on_notice(ShardId shard, const Bytes& notice) {
   if (const auto* ask = std::get_if<AskAttachers>(&decoded->body))
     return port_.submit(shard, encode_command(AttachNews{ask->segment, 0, ask->question}));
   if (const auto* question = std::get_if<AskRecount>(&decoded->body)) return on_question(shard, *question);
+  if (const auto* loan = std::get_if<LoanNotice>(&decoded->body)) return keys_.on_notice(shard, *loan);
   if (!calls_.contains(call)) return gatherer_.hear(shard, call, std::move(decoded->body));
   std::visit(Overloaded{
                  [&](Done& done) { on_done(call, std::move(done)); },
@@ -276,6 +302,8 @@ void Caller::on_done(CallId call, Done done) {
       finish(call, {static_cast<int64_t>(pages), {}, {}});
     });
   }
+  if (pending.searched && done.value >= 0 && !done.created)
+    keys_.note_miss(*pending.searched, pending.kind, static_cast<int32_t>(done.value));
   // On Linux a stopped thread is not asleep, so it does not see the removal until it calls again.
   if (done.value == -EIDRM && !frozen_ && !pending.waiter->is_running(call)) done.value = -kNeverSlept;
   Result result{done.value, std::move(done.data), done.segment.value_or(SegmentInfo{})};
@@ -333,6 +361,7 @@ void Caller::on_question(ShardId shard, const AskRecount& question) {
 }
 
 void Caller::on_shard_lost(ShardId shard) {
+  keys_.on_shard_lost(shard);
   const std::vector<CallId> waiting =
       calls_where([&](const Pending& pending) { return pending.shard == shard; });
   const std::vector<CallId> gatherings = gatherer_.open();
@@ -359,7 +388,7 @@ void Caller::finish(CallId call, Result result) {
   GetCoalescer::Arrival arrival = get_coalescer_.arrive(call);
   if (arrival.next) {
     check_after_wait(*arrival.next);
-    send_home(std::move(*arrival.next));
+    if (!answer_from_loan(*arrival.next)) send_home(std::move(*arrival.next));
   }
   for (Invoke& rider : arrival.riders) {
     if (result.value != -kNeverSlept || calls_.at(rider.id).withdrawn) {

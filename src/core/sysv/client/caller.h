@@ -18,6 +18,7 @@
 #include "sysv/client/undo_queue.h"
 #include "sysv/listing/gatherer.h"
 #include "sysv/listing/listing.h"
+#include "sysv/loans/key_borrower.h"
 #include "sysv/protocol.h"
 
 namespace keyspan::sysv {
@@ -119,6 +120,10 @@ class Caller final : public ShardClient {
   // Call at intervals. An end holds up bystanders for at most two; see also Gatherer::age.
   void age();
 
+  Time next_deadline() const { return hits_.empty() ? keys_.next_deadline() : Time::min(); }
+  void tick();
+  KeyBorrower& keys() { return keys_; }
+
   // While the node's programs are frozen it claims nothing, and its sleepers keep their places.
   void set_frozen(bool frozen);
 
@@ -183,6 +188,7 @@ class Caller final : public ShardClient {
     bool claiming = false;                         // a claim will end it, unless an earlier offer lapses
     std::vector<std::function<void()>> followers;  // of catch_up
     bool counts_pages = false;
+    std::optional<KeySpaceId> searched;  // by a Get that has gone to its key's home
     std::unique_ptr<Creation> creation;  // for a Get that may create
   };
 
@@ -194,6 +200,7 @@ class Caller final : public ShardClient {
 
   void start(Invoke invoke);
   void send(Invoke invoke);
+  bool answer_from_loan(const Invoke& invoke);
   void answer_info(CallId call, const Control& control, KeySpaceId space);
   void survey_for_info(const InfoTopic& topic);
   void count_resident(const std::vector<SegmentInfo>& segments, std::function<void(uint64_t)> done);
@@ -231,6 +238,8 @@ class Caller final : public ShardClient {
   Recounter recounter_;
   CallId last_id_ = 0;  // also numbers gatherings, ends and what waits for them
   PrivateHomes private_homes_;
+  KeyBorrower keys_;
+  std::vector<std::pair<CallId, int32_t>> hits_;  // gets that a loan has answered, with their results
   ExpiryPolicy expiry_policy_;
   bool frozen_ = false;
   absl::flat_hash_map<CallId, Pending> calls_;

@@ -13,6 +13,7 @@
 #include "sysv/home/slots.h"
 #include "sysv/keyspaces/closed_spaces.h"
 #include "sysv/listing/standstill.h"
+#include "sysv/loans/key_lender.h"
 #include "sysv/named_semaphore.h"
 #include "sysv/objects/message_queue.h"
 #include "sysv/objects/object_stat.h"
@@ -31,10 +32,12 @@ class ObjectTable {
   using Factory = std::function<Object(const Call&, const StepContext&)>;
   using Undertaker = std::function<void(Object&, const StepContext&)>;
 
-  ObjectTable(const Birth& birth, const ClosedSpaces& closed, Factory make, Undertaker bury = {})
+  ObjectTable(const Birth& birth, const ClosedSpaces& closed, KeyLender& lender, Factory make,
+              Undertaker bury = {})
       : make_(std::move(make)),
         bury_(std::move(bury)),
         closed_(closed),
+        lender_(lender),
         blank_(birth, limit_of(Object::kKind, birth.settings.limits)),
         slots_(birth) {}
 
@@ -194,6 +197,15 @@ class ObjectTable {
     }
   }
 
+  void add_keys(KeySpaceId space, std::vector<LentKey>& keys, const StepContext& context) const {
+    const auto registry = registries_.find(space);
+    if (registry == registries_.end()) return;
+    for (const auto& [key, id] : registry->second.keys()) {
+      if (keys.size() == KeyLender::kMostKeys) return;
+      keys.push_back(as_lent(id, context));
+    }
+  }
+
   void list(Lister& lister) const {
     for (const auto& [id, entry] : entries_) {
       if (lister.is_crowded()) return;
@@ -239,6 +251,11 @@ class ObjectTable {
             [this](int32_t id) { return slots_.slot(id); }};
   }
 
+  LentKey as_lent(int32_t id, const StepContext& context) const {
+    const Object& object = entries_.at(id).object;
+    return KeyLender::describe(Object::kKind, object.header, object.size(), context);
+  }
+
   Entry* find(int32_t id, bool by_slot) {
     const auto found = entries_.find(by_slot ? slots_.occupant(id).value_or(id) : id);
     return found != entries_.end() ? &found->second : nullptr;
@@ -260,6 +277,8 @@ class ObjectTable {
     Registry* registry = registry_of(call.subject.credentials.space);
     if (registry == nullptr) return context.reply(call, -EIDRM);
     if (standstill_.hold(call)) return;
+    if (const auto id = lender_.is_idle() ? std::nullopt : registry->id_of(std::get<Get>(call.request).key))
+      lender_.note_get(call.from, as_lent(*id, context), context);
     for (Call& rival : registry->get(std::move(call), objects(context), context))
       get(std::move(rival), context);
   }
@@ -402,8 +421,12 @@ class ObjectTable {
         return answer_stat(entry.object, call, stat_by_slot(*control), context);
       }
       const bool unlinks = is_named && control->command == kUnlinkSemaphore && (mode & SHM_DEST) == 0;
-      if (control->command == IPC_SET || control->command == IPC_RMID || unlinks)
-        return context.reply(call, -administer(entry, *control, call.subject.credentials, context));
+      if (control->command == IPC_SET || control->command == IPC_RMID || unlinks) {
+        const Credentials& who = call.subject.credentials;
+        if (!owns(entry.object.header, who) && !who.cap_sys_admin) return context.reply(call, -EPERM);
+        if (lender_.hold_change(call, Object::kKind, entry.object.header, context)) return;
+        return context.reply(call, -administer(entry, *control, who, context));
+      }
     }
     entry.object.run(std::move(call), context);
     entry.charge(context);
@@ -411,7 +434,6 @@ class ObjectTable {
 
   int administer(Entry& entry, const Control& control, const Credentials& who, const StepContext& context) {
     Object& object = entry.object;
-    if (!owns(object.header, who) && !who.cap_sys_admin) return EPERM;
     if (control.command == IPC_SET) {
       typename Object::Description wanted{};
       if (control.input.size() != sizeof(wanted)) return EFAULT;
@@ -432,6 +454,7 @@ class ObjectTable {
   Factory make_;
   Undertaker bury_;
   const ClosedSpaces& closed_;
+  KeyLender& lender_;
   const Registry blank_;  // what each space starts with
   std::map<KeySpaceId, Registry> registries_;
   Slots slots_;

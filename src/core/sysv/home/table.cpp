@@ -28,14 +28,15 @@ class Table final : public Machine {
   explicit Table(const Birth& birth)
       : birth_(birth),
         configs_(birth.settings.limits),
-        sets_(birth, closed_,
+        lender_(birth.settings),
+        sets_(birth, closed_, lender_,
               [](const Call& call, const StepContext&) { return SemaphoreSet(size_asked(call)); }),
         queues_(
-            birth, closed_,
+            birth, closed_, lender_,
             [this](const Call& call, const StepContext&) { return MessageQueue(limits_for(call).msgmnb); },
             [this](MessageQueue& queue, const StepContext&) { snapshots_.on_removed(queue); }),
         segments_(
-            birth, closed_,
+            birth, closed_, lender_,
             [this](const Call& call, const StepContext& context) { return make_segment(call, context); },
             [this](const Segment& segment, const StepContext&) { frees_.add({segment.info()}); }),
         spaces_(birth) {
@@ -47,7 +48,9 @@ class Table final : public Machine {
     std::optional<Command> decoded = decode_command(command);
     if (!decoded) return;
     const StepContext context{step, configs_, suspects_};
-    std::visit([&](auto& body) { handle(from, std::move(body), context); }, *decoded);
+    lender_.begin_step(context);
+    dispatch(from, std::move(*decoded), context);
+    resume_after_loans(context);
     assign_jobs(context);
     if (checks_every_step) check_invariants(context);
   }
@@ -59,6 +62,8 @@ class Table final : public Machine {
       suspects_.erase(origin);
     }
     const StepContext context{step, configs_, suspects_};
+    lender_.begin_step(context);
+    if (standing == Standing::Expelled) lender_.expel(origin);
     sets_.set_standing(origin, standing, context);
     queues_.set_standing(origin, standing, context);
     segments_.set_standing(origin, standing, context);
@@ -71,6 +76,7 @@ class Table final : public Machine {
     spaces_.set_standing(origin, standing, context);
     snapshots_.set_standing(origin, standing);
     release_held(context);
+    resume_after_loans(context);
     if (standing != Standing::Expelled || step.keeper != origin) assign_jobs(context);
     if (checks_every_step) check_invariants(context);
   }
@@ -79,7 +85,7 @@ class Table final : public Machine {
   void decode_state(Decoder& in) override { in(*this); }
 
   KS_FIELDS(suspects_, closed_, configs_, sets_, queues_, segments_, quota_servers_, segments_made_, spaces_,
-            frees_, reminders_, unsure_, file_keys_, memos_, device_numbers_, snapshots_)
+            frees_, reminders_, unsure_, file_keys_, memos_, device_numbers_, snapshots_, lender_)
 
  private:
   template <class Use>
@@ -98,6 +104,16 @@ class Table final : public Machine {
     sets_.check_invariants(context);
     queues_.check_invariants(context);
     segments_.check_invariants(context);
+  }
+
+  void dispatch(const Origin& from, Command&& command, const StepContext& context) {
+    std::visit([&](auto& body) { handle(from, std::move(body), context); }, command);
+  }
+
+  void resume_after_loans(const StepContext& context) {
+    if (lender_.is_idle()) return;
+    for (KeyLender::Waiting& waited : lender_.end_step(context))
+      dispatch(waited.from, std::move(waited.command), context);
   }
 
   void handle(const Origin& from, Invoke&& invoke, const StepContext& context) {
@@ -132,6 +148,7 @@ class Table final : public Machine {
 
   void handle(const Origin& from, const Update& update, const StepContext& context) {
     if (snapshots_.update(from, update, context)) return;
+    if (update.verb == Update::Verb::Withdraw && lender_.withdraw(from, update.call, context)) return;
     with_object_table(update.kind, [&](auto& object_table) { object_table.update(from, update, context); });
   }
 
@@ -146,6 +163,23 @@ class Table final : public Machine {
   void handle(const Origin& from, const Ping& ping, const StepContext& context) {
     context.tell(from, ping.call, Done{});
   }
+
+  // A reminder and the end of a restore change objects without a recall, so nothing is lent before them.
+  void handle(const Origin& from, const BorrowKeys& borrow, const StepContext& context) {
+    const KeySpaceId space = borrow.loan.space;
+    if (closed_.contains(space) || !reminders_.empty() || snapshots_.is_restoring(space)) return;
+    std::vector<LentKey> keys;
+    segments_.add_keys(space, keys, context);
+    queues_.add_keys(space, keys, context);
+    sets_.add_keys(space, keys, context);
+    lender_.lend(from, borrow.loan, std::move(keys), context);
+  }
+
+  void handle(const Origin& from, const ReturnKeys& returned, const StepContext&) {
+    lender_.take_back(from, returned.loan);
+  }
+
+  void handle(const Origin&, const ExpireLoans&, const StepContext& context) { lender_.expire(context); }
 
   void handle(const Origin& from, const Admit& admit, const StepContext& context) {
     if (!is_valid(admit.kind) || admit.tallies.empty()) return;
@@ -173,6 +207,11 @@ class Table final : public Machine {
   }
 
   void handle(const Origin& from, const Configure& order, const StepContext& context) {
+    const SpaceConfig& config = order.config;
+    const bool bears_on_gets =
+        config.restore != 0 ||
+        configs_.limits(config.space).semmsl != limits_with(config.overrides, birth_.settings.limits).semmsl;
+    if (bears_on_gets && lender_.hold_change(from, order, {config.space, config.space}, context)) return;
     configure(order.config, context);
     release_held(context);
     context.tell(from, order.call, Done{static_cast<int64_t>(configs_.used(order.config.space))});
@@ -221,6 +260,7 @@ class Table final : public Machine {
     const SpaceRange spaces = inspect.closes.value_or(SpaceRange{kDefaultSpace, UINT64_MAX});
     if (inspect.closes) {
       if (spaces.first == kDefaultSpace || spaces.first > spaces.last) return;
+      if (lender_.hold_change(from, inspect, spaces, context)) return;
       close(spaces, context);
     }
     Lister lister(inspect.scope, spaces);
@@ -294,6 +334,7 @@ class Table final : public Machine {
   absl::btree_set<Origin> suspects_;
   ClosedSpaces closed_;
   ShardSpaces configs_;
+  KeyLender lender_;
   ObjectTable<SemaphoreSet> sets_;
   ObjectTable<MessageQueue> queues_;
   ObjectTable<Segment> segments_;

@@ -45,6 +45,7 @@ class ShardSnapshots {
 
   // Begins or ends the space's restore. True if one has ended.
   bool configure(const SpaceConfig& config, const StepContext& context);
+  bool is_restoring(KeySpaceId space) const { return restores_.contains(space); }
   Done adopt(const Adopt& order, const StepContext& context);
   void close(const SpaceRange& spaces);
 

@@ -154,6 +154,7 @@ class TestCluster {
   bool deliver() {
     std::vector<std::tuple<Node*, bool, ShardId>> ready;
     for (Node& node : nodes_) {
+      node.caller.tick();
       if (node.silent) continue;
       for (const auto& [shard, queue] : node.commands) ready.emplace_back(&node, true, shard);
       for (const auto& [shard, queue] : node.notices) ready.emplace_back(&node, false, shard);
