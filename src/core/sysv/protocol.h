@@ -165,6 +165,15 @@ struct Inspect {
   KS_FIELDS(call, closes, scope)
 };
 
+// Answered with Done, whose data is an encoded std::vector<uint32_t> of the slots that have an object.
+struct ListSlots {
+  CallId call = 0;
+  Kind kind = Kind::Set;
+  KeySpaceId space = kDefaultSpace;
+
+  KS_FIELDS(call, kind, space)
+};
+
 struct Freed {
   uint64_t segment = 0;
 
@@ -216,9 +225,10 @@ struct Ping {
   KS_FIELDS(call)
 };
 
-using Command = std::variant<Invoke, Update, EndUndo, Admit, Survey, Inspect, AttachNews, Freed, Recounted,
-                             Ping, Swept, AskRemoved, Reminder, Configure, Configured, Borrow, Lend,
-                             Delivered, Copy, ReadCopy, Adopt, BorrowKeys, ReturnKeys, ExpireLoans>;
+using Command =
+    std::variant<Invoke, Update, EndUndo, Admit, Survey, Inspect, AttachNews, Freed, Recounted, Ping, Swept,
+                 AskRemoved, Reminder, Configure, Configured, Borrow, Lend, Delivered, Copy, ReadCopy, Adopt,
+                 BorrowKeys, ReturnKeys, ExpireLoans, ListSlots>;
 
 // ---- Notices ----
 

@@ -7,8 +7,8 @@
 
 namespace keyspan::listings {
 
-// Reads the status of each object of one kind in a key space. It makes the calls that a program would, slot
-// by slot, so each status is as exact as an IPC_STAT.
+// Reads the status of each object of one kind in a key space. It asks all shards which slots are in use, and
+// then makes the call that a program would for each, so every status is as exact as an IPC_STAT.
 class Walk final : private sysv::Waiter {
  public:
   struct Object {
@@ -25,16 +25,15 @@ class Walk final : private sysv::Waiter {
   // The Caller must not deliver a result once this is destroyed.
   Walk(sysv::Caller& caller, sysv::Kind kind) : caller_(caller), kind_(kind) {}
 
-  bool is_under_way() const { return !calls_.empty(); }
+  bool is_under_way() const { return done_ != nullptr; }
 
   // `done` may start the next.
   void start(sysv::KeySpaceId space, std::function<void(const Findings&)> done);
 
  private:
-  static constexpr size_t kMaxOpenCalls = 64;
+  enum class Question : uint8_t { Status, Pages };
 
-  enum class Question : uint8_t { LastSlot, Status, Pages };
-
+  void go_on();
   void ask(Question question, int32_t slot, sysv::Request request);
   void take(Question question, int32_t slot, sysv::Result result);
 
@@ -46,8 +45,7 @@ class Walk final : private sysv::Waiter {
   sysv::Subject subject_;
   std::function<void(const Findings&)> done_;
   std::map<sysv::CallId, std::pair<Question, int32_t>> calls_;
-  int32_t next_slot_ = 0;
-  int32_t last_slot_ = 0;
+  std::vector<uint32_t> slots_;  // yet to be read
   Findings findings_;
 };
 

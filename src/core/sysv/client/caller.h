@@ -137,6 +137,8 @@ class Caller final : public ShardClient {
   void inspect_in_parts(const Scope& scope, std::function<void(const Listing&)> take,
                         std::function<void()> done);
 
+  ShardId object_shards() const { return settings_.object_shards; }
+
   // Puts a command that is answered with Done to one object shard, or to all. A lost one gives no answer.
   template <class Order>
   void ask(Order order, std::optional<ShardId> shard, std::function<void(const std::vector<Done>&)> done) {

@@ -197,6 +197,12 @@ class ObjectTable {
     }
   }
 
+  std::vector<uint32_t> slots_in(KeySpaceId space) const {
+    const auto registry = registries_.find(space);
+    if (registry == registries_.end()) return {};
+    return {registry->second.slots().begin(), registry->second.slots().end()};
+  }
+
   void add_keys(KeySpaceId space, std::vector<LentKey>& keys, const StepContext& context) const {
     const auto registry = registries_.find(space);
     if (registry == registries_.end()) return;

@@ -34,6 +34,7 @@ class Registry {
   std::vector<Call> set_standing(const Origin& origin, Standing standing);
 
   std::optional<int32_t> id_of(int32_t key) const;
+  const absl::btree_set<uint32_t>& slots() const { return slots_; }
   const absl::btree_map<int32_t, int32_t>& keys() const { return keys_; }
 
   // The space is closed: ends the calls that wait here.

@@ -256,6 +256,12 @@ class Table final : public Machine {
     with_object_table(survey.kind, [&](auto& object_table) { object_table.survey(from, survey, context); });
   }
 
+  void handle(const Origin& from, const ListSlots& order, const StepContext& context) {
+    with_object_table(order.kind, [&](const auto& object_table) {
+      context.tell(from, order.call, Done{0, encode(object_table.slots_in(order.space))});
+    });
+  }
+
   void handle(const Origin& from, const Inspect& inspect, const StepContext& context) {
     const SpaceRange spaces = inspect.closes.value_or(SpaceRange{kDefaultSpace, UINT64_MAX});
     if (inspect.closes) {
