@@ -140,8 +140,9 @@ struct Admit {
   bool recounted = false;
   KeySpaceId space = kDefaultSpace;
   Usage lasting;  // what this recount and the one before have both found
+  bool is_private = false;
 
-  KS_FIELDS(call, kind, ticket, units, tallies, recounted, space, lasting)
+  KS_FIELDS(call, kind, ticket, units, tallies, recounted, space, lasting, is_private)
 };
 
 struct Survey {

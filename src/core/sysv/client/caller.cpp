@@ -420,6 +420,7 @@ void Caller::finish(CallId call, Result result) {
 void Caller::on_permit_needed(CallId call, NeedPermit need) {
   Pending& pending = calls_.at(call);
   pending.creation->admit = {call, pending.kind, need.ticket, need.units, {std::move(need.tally)}, false};
+  pending.creation->admit.is_private = std::get<Get>(pending.creation->invoke.request).key == IPC_PRIVATE;
   pending.creation->admit.space = pending.creation->invoke.subject.credentials.space;
   submit(pending, pending.creation->quota_server, pending.creation->admit);
 }

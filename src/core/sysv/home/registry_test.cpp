@@ -417,6 +417,17 @@ TEST(Quotas, CreationsSeldomVisitTheQuotaServer) {
   EXPECT_EQ(fill(c), 59);
 }
 
+TEST(Quotas, FewPrivateObjectsNeedTheQuotaServer) {
+  constexpr uint32_t kLimit = 1000;
+  Settings settings = TestCluster::few_shards(32);
+  settings.limits.msgmni = kLimit;
+  TestCluster c(settings);
+  c.check_snapshots = false;
+  for (uint32_t i = 0; i < kLimit; ++i) ASSERT_GE(make(c, Kind::Queue, 0), 0);
+  EXPECT_LT(c.notices_sent, kLimit * 5 / 4);
+  EXPECT_EQ(make(c, Kind::Queue, 0), -ENOSPC);
+}
+
 TEST(Quotas, OneObjectCanHaveAllTheUnits) {
   TestCluster c(with_few_sets(80));
   EXPECT_EQ(make(c, Kind::Set, 101), -ENOSPC);

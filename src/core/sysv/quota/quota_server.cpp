@@ -42,7 +42,8 @@ void QuotaServer::admit(const Origin& from, const Admit& admit, const StepContex
     line_.front().has_counted = true;
     return serve_line(certain, context);
   }
-  const Applicant applicant{from, admit.call, admit.tallies.front().shard, admit.ticket, admit.units};
+  const Applicant applicant{from,         admit.call,  admit.tallies.front().shard,
+                            admit.ticket, admit.units, admit.is_private};
   if (Usage bound = upper_bound(); decide(applicant, certain, bound, context)) return;
   KS_PROBE("sysv: the quota server is at a limit");
   line_.push_back(applicant);
@@ -77,9 +78,11 @@ bool QuotaServer::decide(const Applicant& applicant, const Usage& certain, Usage
     KS_PROBE("sysv: a creation waits for a count");
     return false;
   }
-  // The last quarter is never lent, so that recalls are rare until the limit is really near.
+  // The last quarter is not lent, so that recalls are rare until the limit is really near. Private objects
+  // fill the shards evenly, so their loans are seldom left unused.
+  const uint64_t kept_part = applicant.is_private ? 32 : 4;
   const Usage loan = standard_loan(limit_, shards_);
-  const Usage kept{limit_.objects / 4, limit_.units / 4};
+  const Usage kept{limit_.objects / kept_part, limit_.units / kept_part};
   const bool lends = line_.empty() && (bound + cost + loan + kept).fits(limit_) &&
                      std::chrono::abs(context.step.wall - recalled_at_) >= kNoLoansAfterRecall;
   Account& account = accounts_[applicant.home];
@@ -181,8 +184,8 @@ Usage QuotaServer::upper_bound() {
 
 // Of one account's bound. Near the limit every creation comes here, and must not cost a sum over all shards.
 void QuotaServer::note_change(const Usage& before, const Usage& after) {
-  if (bound_ && before.fits(after)) {
-    bound_ = *bound_ + Usage{after.objects - before.objects, after.units - before.units};
+  if (bound_ && bound_->units != UINT64_MAX) {  // a sum that has saturated cannot be taken apart
+    bound_ = Usage{bound_->objects - before.objects, bound_->units - before.units} + after;
   } else {
     bound_.reset();
   }

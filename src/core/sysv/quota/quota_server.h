@@ -73,10 +73,11 @@ class QuotaServer {
     ShardId home = 0;
     Ticket ticket = 0;
     uint64_t units = 0;
+    bool is_private = false;
     bool has_counted = false;
     bool is_covered = false;  // it was here when the running count was ordered, so that count can refuse it
 
-    KS_FIELDS(from, call, home, ticket, units, has_counted, is_covered)
+    KS_FIELDS(from, call, home, ticket, units, is_private, has_counted, is_covered)
   };
 
   bool decide(const Applicant& applicant, const Usage& certain, Usage& bound, const StepContext& context);
