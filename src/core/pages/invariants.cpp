@@ -20,8 +20,8 @@ void ExtentRecord::check_invariants() const {
   }
   KS_CHECK(lent().covers(asked_to_save_));
 
-  // A page that is waited for has been recalled, or its zeroing awaits an answer.
-  PageSet awaited = asked_to_save_ | summoned();
+  // A page that is waited for has been recalled.
+  PageSet awaited = asked_to_save_;
   for (const auto& [holder, pages] : asked_to_drop_) {
     KS_CHECK(pages.none() || copies_.at(holder).covers(pages));
     awaited |= pages;

@@ -219,13 +219,6 @@ class Directory final : public Machine {
     }
   }
 
-  void run(const Origin& from, const Presence& presence, Step& step) {
-    auto extent = state_.extents.find(presence.extent);
-    if (extent == state_.extents.end()) return;
-    extent->second.on_presence(from, presence, context_of(presence.extent, step));
-    advance(extent, step);
-  }
-
   void run(const Origin& from, const Recover& recover, Step& step) {
     const SegmentId segment = recover.segment.id;
     Findings findings{recover.token};

@@ -178,9 +178,7 @@ class TestCluster : public Clock {
   }
 
   void zero(size_t index, SegmentId segment, PageRange range) {
-    bool whole = false;
-    nodes[index].cache.zero(segment, range, [] { return true; }, [&](bool all) { whole = all; });
-    KS_CHECK(run_until([&] { return whole; }));
+    await([&](const auto& done) { nodes[index].cache.zero(segment, range, done); });
   }
 
   void save(size_t index, uint32_t thread = 1) {

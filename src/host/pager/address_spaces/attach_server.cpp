@@ -214,11 +214,9 @@ void AttachServer::zero(uint32_t uid, const Request& request, const std::functio
   if (range.count == 0) return done(0);
   const pages::SegmentId segment = mapping->segment;
   if (!begin_fanout(uid, segment)) return done(EAGAIN);
-  wiring_.cache->zero(
-      segment, range, [] { return true; },
-      [=, this](bool whole) {
-        if (end_fanout(uid, segment)) done(whole ? 0 : EAGAIN);
-      });
+  wiring_.cache->zero(segment, range, [=, this] {
+    if (end_fanout(uid, segment)) done(0);
+  });
 }
 
 void AttachServer::recover(ConnectionId id, Space& space, const Request& request) {
