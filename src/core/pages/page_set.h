@@ -65,10 +65,16 @@ class PageSet {
 
   PageSet run_around(unsigned page) const { return span(run_start(page), run_end(page)); }
 
-  unsigned runs() const {
-    unsigned total = 0;
-    for_each_run([&](unsigned, unsigned) { ++total; });
-    return total;
+  unsigned runs() const { return (*this - successors()).count(); }
+
+  // The runs of at most `widest` other pages that lie between members, and wholly in `among`.
+  PageSet gaps(unsigned widest, const PageSet& among) const {
+    PageSet found;
+    (all() - *this).for_each_run([&](unsigned first, unsigned end) {
+      if (first > 0 && end < kExtentPages && end - first <= widest && among.covers(span(first, end)))
+        found |= span(first, end);
+    });
+    return found;
   }
 
   template <class Visit>

@@ -8,6 +8,9 @@ namespace {
 constexpr Duration kThreadMemory = 10min;  // what it has taught must outlast the computing between two uses
 constexpr size_t kMaxRanges = 64;          // mapped for one fault
 
+constexpr size_t kFewRanges = 8;
+constexpr unsigned kWidestGap = 24;  // in pages, which cost as much to map as one more range
+
 constexpr uint64_t kExtentsMappedTogether = 4;  // for a thread that reads at random
 
 // A scan must have written this many pages before the extents behind it are saved without waiting for them to
@@ -132,6 +135,14 @@ uint64_t Predictors::run_gone_back_to(const Holding& holding, const Fault& fault
   if (fault.access != Access::Write || !holding.held.has(place_of(fault.page))) return 0;
   const Footprint& used = working_sets_.trail(fault.thread).used();
   return std::min(used.run_length(fault.segment, fault.page, Access::Write), kMostTakenBack);
+}
+
+bool Predictors::has_lost_only_an_end(const Holding& holding, const Fault& fault) {
+  if (!knows(fault.thread)) return false;
+  const Footprint& used = working_sets_.trail(fault.thread).used();
+  const PageSet written = used.in(holding.id).written;
+  return (written - holding.open).count() <= 2 && (written & holding.open).any() &&
+         SharedEnds::is_end(used, fault);
 }
 
 // For the holding's latest fault. A loop over a page is no work for its shard.
@@ -357,7 +368,30 @@ Predictors::Exposed Predictors::expose_around(Holding& holding, const Fault& fau
     if (!followed && scan->length() == 0 && random_reads_.came_in_bulk(holding.id))
       add_neighbours(fault, ranges);
   }
+  if (access == Access::Read && ranges.size() > kFewRanges) bridge_gaps(fault, ranges);
   return {std::move(ranges), access};
+}
+
+// Each run costs a system call to map and another to drop, so the columns of a matrix are taken together with
+// what lies between them.
+void Predictors::bridge_gaps(const Fault& fault, std::vector<PageRange>& ranges) {
+  Footprint shown;
+  for (const PageRange& range : std::exchange(ranges, {})) shown.add(fault.segment, range, Access::Read);
+  for (const auto& [id, part] : shown.parts()) {
+    Holding& holding = *holdings_.find(id);
+    const PageSet gaps = part.used.gaps(
+        kWidestGap, saver_.writers().worth_mapping(fault, id, holding.held - holding.writable));
+    if (gaps.any()) expose_and_note(holding, fault, gaps, Access::Read);
+    const std::vector<PageRange> runs = id.ranges(part.used | gaps, place_of(fault.page));
+    ranges.insert(id == ExtentId::of(fault.segment, fault.page) ? ranges.begin() : ranges.end(), runs.begin(),
+                  runs.end());
+  }
+}
+
+void Predictors::expose_and_note(Holding& holding, const Fault& fault, const PageSet& pages, Access access) {
+  expose(holding, fault, pages, access);
+  const PageSet followed = access == Access::Write ? pages : pages & sharing_.moving(holding.id);
+  if (followed.any()) working_sets_.trail(fault.thread).note(holding.id, followed, access, {}, clock_.now());
 }
 
 // The groups are aligned, so that none is mapped twice.
@@ -387,10 +421,7 @@ void Predictors::add_rows(const Fault& fault, const Scan& scan, std::vector<Page
       if (holding == nullptr || ranges.size() >= kMaxRanges || pages >= most) return;
       const PageSet part = holding->id.clip(row);
       if (!holding->allowing(access).covers(part)) return;
-      expose(*holding, fault, part, access);
-      const PageSet followed = access == Access::Write ? part : part & sharing_.moving(holding->id);
-      if (followed.any())
-        working_sets_.trail(fault.thread).note(holding->id, followed, access, {}, clock_.now());
+      expose_and_note(*holding, fault, part, access);
       ranges.push_back({row.first, part.count()});
       pages += part.count();
       row = {row.first + part.count(), row.count - part.count()};

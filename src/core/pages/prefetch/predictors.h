@@ -60,6 +60,9 @@ class Predictors {
   // Stops every scan that asks to write ahead, until its next fault.
   void pause_writing();
 
+  // Whether the fault is at an end of a run that the thread is writing, and otherwise still has.
+  bool has_lost_only_an_end(const Holding& holding, const Fault& fault);
+
   // Whether the thread has faulted lately.
   bool knows(uint32_t thread) const { return threads_.contains(thread); }
 
@@ -89,8 +92,10 @@ class Predictors {
   void fetch_in_bulk();
   void forewarn(Scan& scan, const SegmentInfo& segment);
   void expose(Holding& holding, const Fault& fault, const PageSet& pages, Access access);
+  void expose_and_note(Holding& holding, const Fault& fault, const PageSet& pages, Access access);
   bool is_followed(const Holding& holding, const Fault& fault) const;
   Trail::Shown choose(const Holding& holding, const Fault& fault, const Scan* scan);
+  void bridge_gaps(const Fault& fault, std::vector<PageRange>& ranges);
   void add_neighbours(const Fault& fault, std::vector<PageRange>& ranges);
   void add_rows(const Fault& fault, const Scan& scan, std::vector<PageRange>& ranges);
   bool guess(uint32_t thread, Scan& scan);

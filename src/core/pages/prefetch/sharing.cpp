@@ -9,6 +9,7 @@ constexpr uint8_t kVersionsToPush = 2;
 constexpr uint8_t kMostWrites = 4;
 constexpr uint8_t kMostMistakes = 7;
 constexpr unsigned kMostToDropOnAHunch = 128;  // more are dearer to fetch again than to recall
+constexpr unsigned kMostToRideOnAGrant = 16;
 constexpr Duration kLongestPatience = 30s;
 
 }  // namespace
@@ -160,10 +161,14 @@ PageSet Sharing::due_to_go(const ExtentId& id, const PageSet& pages, unsigned ag
   return (shared & extent.used).where([&](unsigned place) { return extent.pages[place].now().after == age; });
 }
 
-// Under a lock, one handover is evidence enough.
-PageSet Sharing::due_at_unlock(const ExtentId& id, const Footprint::Part& used) const {
+// Under a lock, one handover is evidence enough. The next write needs a grant anyway, and a few pages ride on
+// that for far less than a recall costs. So those go on the evidence of any page of their segment.
+PageSet Sharing::on_unlock(const ExtentId& id, const Footprint::Part& used) {
   const Extent& extent = in(id);
-  const PageSet handed = used.written & extent.foreign;
+  PageSet handed = used.written & extent.foreign;
+  if (handed.any()) handed_under_locks_.insert(id.segment);
+  if (handed_under_locks_.contains(id.segment) && used.written.count() <= kMostToRideOnAGrant)
+    handed |= used.written - rewritten(id, used.written, kPrivateAfter);
   return due_to_go(id, used.used, 0) |
          handed.where([&](unsigned place) { return extent.pages[place].now().mistakes == 0; });
 }
@@ -179,6 +184,7 @@ void Sharing::on_patience_ended(const ExtentId& id, Duration waited, Time now) {
 }
 
 void Sharing::forget(SegmentId segment) {
+  handed_under_locks_.erase(segment);
   extents_.erase(extents_.lower_bound({segment, 0}), extents_.upper_bound({segment, UINT64_MAX}));
 }
 

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <map>
+#include <set>
 
 #include "base/time.h"
 #include "pages/prefetch/working_sets.h"
@@ -57,7 +58,7 @@ class Sharing {
 
   // Those of `pages` to drop once `age` more intervals of work have ended since their use, or at an unlock.
   PageSet due_to_go(const ExtentId& extent, const PageSet& pages, unsigned age) const;
-  PageSet due_at_unlock(const ExtentId& extent, const Footprint::Part& used) const;
+  PageSet on_unlock(const ExtentId& extent, const Footprint::Part& used);
 
   // How long to wait for private pages to be written again. It grows each time that proves too short.
   Duration patience(const ExtentId& extent) const;
@@ -111,6 +112,7 @@ class Sharing {
   const Extent& in(const ExtentId& extent) const;
 
   std::map<ExtentId, Extent> extents_;  // none for one that the node has only read, and never lost
+  std::set<SegmentId> handed_under_locks_;
 };
 
 }  // namespace keyspan::pages

@@ -55,6 +55,8 @@ class FakeMemory final : public Memory {
 
   size_t filled_pages() const { return pages_.size(); }
 
+  uint64_t ranges_mapped = 0;
+
   // What deaths_committed() says. Call Cache::on_deaths_committed after setting it again.
   bool committed = true;
 
@@ -85,6 +87,7 @@ class FakeMemory final : public Memory {
 
   void resume(const Fault& fault, std::span<const PageRange> ranges, Access access) override {
     KS_CHECK(ranges.front().first <= fault.page && fault.page < ranges.front().end());
+    ranges_mapped += ranges.size();
     for (PageRange range : ranges) {
       for (PageIndex page = range.first; page < range.end(); ++page) {
         Page& stored = filled(fault.segment, page);

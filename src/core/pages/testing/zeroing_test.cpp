@@ -19,7 +19,8 @@ TEST(Zeroing, WipesAllEarlierStoresAndNoLaterOne) {
     for (PageIndex page = 0; page < kPages; page += 200) cluster.store(cluster.below(3), segment, page, 42);
     cluster.run_for(50ms);
     for (PageIndex page = 0; page < kPages; page += 100)
-      ASSERT_EQ(cluster.load(2, segment, page), page % 200 == 0 ? 42 : 0) << "seed " << seed << ", page " << page;
+      ASSERT_EQ(cluster.load(2, segment, page), page % 200 == 0 ? 42 : 0)
+          << "seed " << seed << ", page " << page;
   }
 }
 

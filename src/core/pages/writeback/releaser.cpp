@@ -165,7 +165,7 @@ void Releaser::withdraw_patient(const ExtentId& extent) {
 
 void Releaser::let_go(uint32_t thread, const WorkingSets::Ending& ending) {
   for (const auto& [extent, part] : ending.critical.parts())
-    let_go(extent, sharing_.due_at_unlock(extent, part) - working_sets_.used_lately(extent, 0));
+    let_go(extent, sharing_.on_unlock(extent, part) - working_sets_.used_lately(extent, 0));
   for (unsigned age = 0; ending.worked && age < WorkingSets::kAges; ++age) {
     for (const auto& [extent, part] : working_sets_.past(thread)[age].parts()) {
       const PageSet due = sharing_.due_to_go(extent, part.used, age);
