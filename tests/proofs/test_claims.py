@@ -10,9 +10,9 @@ from localcluster import BIN
 from random_programs import program
 
 PROVABLE = ["axpyonly.f", "binstack.c", "copies.c", "fd3d.f", "fft.f", "gain.c", "handled.c", "nmo.c", "openmp.c", "openmp3d.f",
-            "rowptr.c", "saxpy.f", "sponge.c", "tridag.f"]
+            "ranked.c", "rowptr.c", "saxpy.f", "sparse.c", "sponge.c", "tridag.f"]
 OTHERS = ["alarmed.c", "checked.f", "despike.c", "header.c", "kirch.f", "mute.c", "qsorted.c", "scatter.c", "shell.f", "stolen.c",
-          "threaded.c", "timed.c", "moved.c"]
+          "threaded.c", "timed.c", "moved.c", "waited.c", "aliased.c"]
 # The first takes too many steps for a page, and the second reloads its addresses from memory that the threads share.
 TOO_HARD = [("fft.f", "-O0"), ("openmp3d.f", "-O0")]
 WAYS = [f"{compiler} {flags}" for flags in ("-O0", "-O2", WIDEST, "-Os -fstack-protector-all") for compiler in ("gcc", "clang-19")]
@@ -32,7 +32,7 @@ def judge(command, every=0):
 @pytest.mark.parametrize("kernel", PROVABLE + OTHERS)
 def test_a_kernel_writes_what_is_claimed(kernel, flags, tmp_path):
     counts = judge([build(kernel, flags, tmp_path), 3, 1501, 300])
-    assert counts["written"] > 100 or kernel in ("alarmed.c", "timed.c")  # which stop after a time
+    assert counts["written"] > 100 or kernel in ("alarmed.c", "timed.c", "waited.c")  # which stop after a time
     if kernel in PROVABLE and (kernel, flags) not in TOO_HARD:
         assert counts["waits"] * 20 < counts["written"], counts
 

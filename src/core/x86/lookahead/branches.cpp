@@ -6,6 +6,11 @@
 namespace keyspan::x86::ahead {
 
 std::optional<Place> Runner::scout(const State& x, const State& y, const Place& site) {
+  if (FlowGraph* graph = site.op->graph;
+      graph != nullptr && x.at.context == y.at.context && graph->loop_left_by(site.op) == FlowGraph::kNone) {
+    const int node = graph->meeting(graph->node_of(x.at.op), graph->node_of(y.at.op));
+    if (node != FlowGraph::kNone) return Place{graph->nodes[node].op, x.at.context};
+  }
   std::optional<Place> meeting;
   scouting_ = true;
   const int outside = std::exchange(trials_outside_scout_, depth_);
@@ -39,13 +44,23 @@ std::optional<Place> Runner::scout(const State& x, const State& y, const Place& 
 
 Runner::Flow Runner::fork(State& x, Op& op) {
   if (scouting_) return Flow::Next;
-  const Place site{&op, x.at.context};
   const int calls = x.calls;
-  if (forks_.size() >= 16 || std::ranges::any_of(forks_, [&](const Fork& f) { return f.site == site; }))
-    return stop(Stop::DataLoop);
   if (asides_ == 0 && forks_.empty()) publish();
+  const FlowGraph* graph = graph_around(op);
+  const int loop = graph == nullptr ? FlowGraph::kNone : graph->loop_left_by(&op);
+  if (!(loop == FlowGraph::kNone ? take_both_arms(x, op) : leave_data_loop(x, op, loop))) return Flow::Stop;
+  return x.calls == calls && x.at.op->rip <= op.rip ? Flow::Back : Flow::Next;
+}
+
+bool Runner::take_both_arms(State& x, Op& op) {
   State y = copy_of(x);
   jump(y, op, {});
+  return join(x, y, {&op, x.at.context});
+}
+
+bool Runner::join(State& x, State& y, const Place& site, std::vector<Touch> written_by_x) {
+  if (forks_.size() >= 16 || std::ranges::any_of(forks_, [&](const Fork& f) { return f.site == site; }))
+    return stop(Stop::DataLoop), false;
   const size_t own = forks_.size();
   forks_.push_back({site});
   const auto visit = [&](const State& state) {
@@ -54,10 +69,10 @@ Runner::Flow Runner::fork(State& x, Op& op) {
   };
   visit(x), visit(y);
   const size_t floor = std::exchange(writes_.floor, writes_.all.size());
-  std::array<std::vector<Touch>, 2> written;
+  std::array<std::vector<Touch>, 2> written{std::move(written_by_x)};
   for (int round = 0; !failed_ && x.at != y.at; ++round) {
     const std::optional<Place> goal = round < 8 ? scout(x, y, site) : std::nullopt;
-    if (!goal) rip_ = op.rip, stop(is_spent() ? Stop::Budget : Stop::DataBranch);
+    if (!goal) rip_ = site.op->rip, stop(is_spent() ? Stop::Budget : Stop::DataBranch);
     for (int arm = 0; arm < 2 && !failed_; ++arm) {
       forks_[own] = {site, *goal};
       if (State& state = arm == 0 ? x : y; !visit(state)) run(state, visit);
@@ -66,7 +81,7 @@ Runner::Flow Runner::fork(State& x, Op& op) {
   }
   writes_.floor = floor;
   forks_.pop_back();
-  if (failed_) return Flow::Stop;
+  if (failed_) return false;
   bool both = false;
   for (const Touch& a : written[0]) {
     for (const Touch& b : written[1]) {
@@ -76,20 +91,19 @@ Runner::Flow Runner::fork(State& x, Op& op) {
   }
   losses_ += !both && written[0].size() + written[1].size() > 0;
   merge(x, y);
-  return x.calls == calls && x.at.op->rip <= op.rip ? Flow::Back : Flow::Next;
+  return true;
 }
 
 void Runner::merge(State& x, const State& y) {
   for (int i = 0; i < 16; ++i) {
-    if (x.general[i] != y.general[i]) x.general[i] = either(x.general[i], y.general[i]);
+    if (x.general[i] != y.general[i]) x.general[i] = either(placed(x.general[i]), placed(y.general[i]));
   }
   for (int i = 0; i < kVectors; ++i) {
     if ((x.known_vectors >> i & 1) != 0 && ((y.known_vectors >> i & 1) == 0 || x.vectors[i] != y.vectors[i]))
       x.known_vectors &= ~(1U << i);
   }
-  if (std::tie(x.flags.from, x.flags.carry_known, x.flags.size, x.flags.a, x.flags.b) !=
-      std::tie(y.flags.from, y.flags.carry_known, y.flags.size, y.flags.a, y.flags.b))
-    x.flags.from = Flags::Nothing;
+  if (x.flags != y.flags) x.flags.from = Flags::Nothing;
+  x.spoiled |= y.spoiled;
   std::vector<Cell> changes;
   for (const auto& [one, other] : {std::pair<const State*, const State*>(&x, &y), {&y, &x}}) {
     auto twin = other->cells.begin();
@@ -98,10 +112,11 @@ void Runner::merge(State& x, const State& y) {
       if (twin != other->cells.end() && twin->start == cell.start && twin->end == cell.end &&
           twin->value == cell.value)
         continue;
-      changes.push_back({cell.start, cell.end,
-                         cell.value.unknown()
-                             ? kUnknown
-                             : either(cell.value, peek(*other, cell.start, cell.end - cell.start))});
+      changes.push_back(
+          {cell.start, cell.end,
+           cell.value.blank()
+               ? kUnknown
+               : either(placed(cell.value), placed(peek(*other, cell.start, cell.end - cell.start)))});
     }
   }
   for (const Cell& cell : changes) put(x, cell.start, cell.end, cell.value);

@@ -54,6 +54,12 @@ std::optional<Ignored> changes_since(const KeptProof& kept, View& view, const Th
   return changes;
 }
 
+int64_t profit_of(const Proof& proof) {
+  uint64_t worth = 0;
+  for (const Span span : proof.writes) worth += (span.end - span.start) / kPageSize * kStepsForAMiss;
+  return static_cast<int64_t>(worth - proof.useful);
+}
+
 // A process of which only some code is known. All else counts as a segment, so no load gives a value.
 class Glimpse final : public Process {
  public:
@@ -83,7 +89,7 @@ class Glimpse final : public Process {
 
 struct LookAhead::Parts {
   CodeCache code;
-  absl::flat_hash_map<std::pair<uint64_t, uint64_t>, KeptProof> kept;  // by rip and page
+  absl::flat_hash_map<std::tuple<uint64_t, uint64_t, Haste>, KeptProof> kept;  // by rip and page
 
   KeptProof run(Process& process, const ThreadStart& start, const Ignored& ignored, const Effort& effort) {
     if (code.stale || code.ops.size() > kMostOps) code = {};
@@ -100,8 +106,9 @@ LookAhead::~LookAhead() = default;
 
 // A time step differs from the last in a few counters. Once it has given the same pages, it is proven again
 // with those unknown, and that proof serves the later steps.
-Proof LookAhead::prove(Process& process, const ThreadStart& start, uint64_t address, const Effort& effort) {
-  const std::pair key(start.rip, address / kPageSize);
+Proof LookAhead::prove_once(Process& process, const ThreadStart& start, uint64_t address,
+                            const Effort& effort) {
+  const std::tuple key(start.rip, address / kPageSize, effort.haste);
   const auto old = parts_->kept.find(key);
   std::optional<Ignored> changes;
   if (old != parts_->kept.end()) {
@@ -139,12 +146,29 @@ Proof LookAhead::prove(Process& process, const ThreadStart& start, uint64_t addr
   return proof;
 }
 
+Proof LookAhead::prove(Process& process, const ThreadStart& start, uint64_t address, const Effort& effort) {
+  Proof best = prove_once(process, start, address, effort);
+  if (!effort.tries_hastes || (best.stop == Stop::SystemCall && best.useful + best.wasted < kStepsForAMiss))
+    return best;
+  uint64_t others = 0;
+  for (Effort next = effort; const Haste haste : {Haste::None, Haste::Reading, Haste::Private}) {
+    if (haste == effort.haste) continue;
+    next.haste = haste;
+    Proof proof = prove_once(process, start, address, next);
+    if (profit_of(proof) > profit_of(best)) std::swap(proof, best);
+    others += proof.steps;
+  }
+  best.rejected = others;
+  return best;
+}
+
 bool stores_soon(std::string_view code, const ThreadStart& start, uint64_t address) {
   Glimpse process(code, start.rip);
   CodeCache decoded;
   View view(process, decoded);
-  return std::ranges::any_of(Runner(view, {kStepsToAnUpdate}, 0).prove(start, {}).writes,
-                             [&](Span span) { return span.start <= address && address < span.end; });
+  return std::ranges::any_of(
+      Runner(view, {kStepsToAnUpdate, kStepsToAnUpdate, false}, 0).prove(start, {}).writes,
+      [&](Span span) { return span.start <= address && address < span.end; });
 }
 
 }  // namespace keyspan::x86::ahead

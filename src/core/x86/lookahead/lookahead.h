@@ -20,6 +20,8 @@ class LookAhead {
   Proof prove(Process& process, const ThreadStart& start, uint64_t address, const Effort& effort);
 
  private:
+  Proof prove_once(Process& process, const ThreadStart& start, uint64_t address, const Effort& effort);
+
   struct Parts;
   std::unique_ptr<Parts> parts_;
 };

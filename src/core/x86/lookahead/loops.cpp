@@ -36,33 +36,49 @@ void Runner::on_lap(State& state, std::vector<std::unique_ptr<Lap>>& laps) {
   laps.push_back(std::make_unique<Lap>(Lap{copy_of(state), steps_, losses_}));
 }
 
-template <class Visit>
-void Runner::pair_up(State& state, const State& other, Visit visit) {
+void Runner::pair_up(State& state, const State& other, absl::FunctionRef<void(Value&, const Value&)> visit) {
   for (int i = 0; i < 16; ++i) visit(state.general[i], other.general[i]);
   for (int i = 0; i < kVectors; ++i) {
     for (int lane = 0; lane < 2 && (state.known_vectors >> i & 1) != 0; ++lane)
       visit(state.vectors[i][lane], (other.known_vectors >> i & 1) != 0 ? other.vectors[i][lane] : kUnknown);
   }
+  auto twin = other.cells.begin();
   for (Cell& cell : state.cells) {
-    if (!cell.value.unknown()) visit(cell.value, peek(other, cell.start, cell.end - cell.start));
+    if (cell.value.blank()) continue;
+    while (twin != other.cells.end() && twin->start < cell.start) ++twin;
+    if (twin != other.cells.end() && twin->start == cell.start && twin->end == cell.end)
+      visit(cell.value, twin->value);
+    else
+      visit(cell.value, peek(other, cell.start, cell.end - cell.start));
   }
-  steps_ += 8 + state.cells.size() / 2;
+  steps_ += 4 + state.cells.size() / 4;
+}
+
+bool Runner::take_cells(State& state, const State& other) {
+  bool any = false;
+  for (const Cell& cell : other.cells) {
+    const auto twin = first_after(state.cells, cell.start);
+    if ((twin != state.cells.end() && twin->start == cell.start && twin->end == cell.end) ||
+        is_forgotten(state, cell.start, cell.end))
+      continue;
+    put(state, cell.start, cell.end, kUnknown);
+    any = true;
+  }
+  return any;
 }
 
 bool Runner::confirm(State& start, const State& end, int d) {
-  bool all = true;
+  bool all = (end.spoiled & ~start.spoiled) == 0;
+  start.spoiled |= end.spoiled;
   pair_up(start, end, [&](Value& value, const Value& next) {
-    if (!covers({value.now + value.step[d], value.width, value.step}, next)) value = kUnknown, all = false;
-  });
-  for (const Cell& cell : end.cells) {
-    const auto twin = first_after(start.cells, cell.start);
-    if ((twin != start.cells.end() && twin->start == cell.start && twin->end == cell.end) ||
-        is_forgotten(start, cell.start, cell.end))
-      continue;
-    put(start, cell.start, cell.end, kUnknown);
+    if (value.blank() || (value.width == 0 && next.width == 0 && value.now + value.step[d] == next.now &&
+                          value.step == next.step))
+      return;
+    if (covers({value.now + value.step[d], value.width, value.step, value.zones}, placed(next))) return;
+    value = unknown_in(placed(value).zones | placed(next).zones);
     all = false;
-  }
-  return all;
+  });
+  return !take_cells(start, end) && all;
 }
 
 Touch Runner::repeated(Touch touch, int d, uint64_t laps, bool solid) {
@@ -88,9 +104,10 @@ bool Runner::skip_laps(State& state, const Lap& before) {
     Aside aside(*this);
     start.flags.from = Flags::Nothing;
     pair_up(start, before.state, [&](Value& value, const Value& old) {
-      if (value.unknown() || value.width != old.width || value.step != old.step) return;
+      if (value.now == old.now || value.unknown() || value.width != old.width || value.step != old.step)
+        return;
       value.step[d] = static_cast<int64_t>(value.now - old.now);
-      value = tamed(value);
+      value = tamed(placed(value));
     });
     for (int tries = 0; laps == 0 && tries < 6; ++tries) {
       aside.discard();

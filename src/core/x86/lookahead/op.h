@@ -33,6 +33,7 @@ struct Arg {
 };
 
 struct CodePage;
+struct FlowGraph;
 
 struct Op {
   Do what = Do::Refuse;
@@ -41,6 +42,7 @@ struct Op {
   uint8_t length = 0;
   uint8_t base = kNoRegister, index = kNoRegister, scale = 0;
   bool fs = false;
+  bool converts = false;  // a number, so it gives no pointer
   bool loads = false, stores = false, surely_stores = false, sets_flags = false;
   uint8_t bytes = 0;  // of its memory operand
   uint16_t generals_written = 0;
@@ -50,6 +52,8 @@ struct Op {
   uint64_t rip = 0;
 
   CodePage* page = nullptr;
+  FlowGraph* graph = nullptr;  // of its function, once that has been needed
+  bool is_head = false;        // of a loop there
   Op* next = nullptr;
   Op* taken = nullptr;
   uint32_t last_read = 0;  // a hint

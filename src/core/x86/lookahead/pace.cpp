@@ -9,7 +9,7 @@ namespace {
 
 constexpr uint64_t kFirstBudget = 60'000;
 constexpr uint64_t kLargestBudget = 200'000;  // that is still raised
-constexpr uint64_t kBudgetOfARead = 8000;  // in which to come to a write
+constexpr uint64_t kBudgetOfARead = 8000;     // in which to come to a write
 constexpr uint64_t kStepsToBegin = 300;
 constexpr uint64_t kStepsToHandOver = 1700;  // two wake-ups, and a list of the mappings
 constexpr unsigned kMostFailures = 13;
@@ -20,6 +20,7 @@ constexpr unsigned kMostPlacesAtOneRip = 8;
 // What exploring may waste for each miss. It halves each time, this often.
 constexpr uint64_t kFirstWaste = 2000;
 constexpr unsigned kMostHalvings = 5;
+constexpr unsigned kMostTries = 10;  // likewise, for trying every haste
 
 // One place, such as memcpy, may serve both short writes and long ones. So a sweep ends a rest sooner.
 constexpr uint64_t kShortestSweep = 8;
@@ -36,15 +37,19 @@ std::optional<Pace::Plan> Pace::on_miss(uint64_t rip, uint64_t stack, uint64_t a
   Site& site = sites_[place];
   if (site.budget == 0) site.budget = writes ? kFirstBudget : kBudgetOfARead;
   if (site.until_exploring > 0) --site.until_exploring;
+  if (site.until_trying > 0) --site.until_trying;
   if (site.rest > 0) {
     site.rest -= std::min(site.rest, writes && in_a_row_ >= kShortestSweep ? kHasteInASweep : 1);
     return std::nullopt;
   }
   planned_ = place;
   explores_ = site.until_exploring == 0;
-  if (explores_) return Plan{{site.budget}, site.explorations > 0 && site.cost_to_explore < kBriefSteps};
-  return Plan{{.budget = site.budget, .useful = std::ranges::max(site.useful)},
-              site.usual_cost < kBriefSteps};
+  Plan plan{
+      {.budget = site.budget, .haste = site.haste, .tries_hastes = explores_ && site.until_trying == 0}};
+  if (!explores_) plan.effort.useful = std::ranges::max(site.useful);
+  plan.brief =
+      !plan.effort.tries_hastes && (explores_ ? site.cost_to_explore : site.usual_cost) < kBriefSteps;
+  return plan;
 }
 
 void Pace::on_proof(const Proof& proof, uint64_t saved) {
@@ -54,6 +59,10 @@ void Pace::on_proof(const Proof& proof, uint64_t saved) {
     site.useful = {proof.useful, site.useful[0]};
     site.cost_to_explore = proof.steps;
     ++site.explorations;
+    site.haste = proof.haste;
+    if (site.until_trying == 0)
+      site.until_trying = (1 + proof.rejected / std::max(proof.useful, kFirstWaste))
+                          << std::min(site.tries++, kMostTries);
     if (proof.wasted > proof.useful) {
       site.usual_cost -= proof.wasted;
       site.until_exploring = (proof.wasted << std::min(site.explorations - 1, kMostHalvings)) / kFirstWaste;

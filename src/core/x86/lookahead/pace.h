@@ -40,6 +40,10 @@ class Pace {
     unsigned explorations = 0;
     std::array<uint64_t, 2> useful{};  // in the last two of them
     uint64_t usual_cost = 0, cost_to_explore = 0;
+
+    Haste haste = Haste::None;
+    uint64_t until_trying = 0;  // the others, in misses
+    unsigned tries = 0;
   };
 
   absl::flat_hash_map<Place, Site> sites_;

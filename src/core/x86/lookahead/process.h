@@ -62,6 +62,7 @@ struct ThreadStart {
   std::vector<uint64_t> handlers;                           // of signals, but for the next
   uint64_t crash_handler = 0;  // probably ends the process, so it need not be understood in full
   Span rseq;                   // the kernel writes it
+  Span program;                // its code and static variables, without its libraries
 };
 
 // Inputs that a proof takes as unknown, so that it holds whatever they are.
@@ -79,7 +80,6 @@ enum class Stop : uint8_t {
   SystemCall,
   Atomic,
   ForeignStore,
-  WildStore,      // to an unknown address
   DataBranch,     // whose arms do not meet
   DataLoop,       // whose end depends on unknown data
   UnknownTarget,  // of a jump
@@ -93,10 +93,20 @@ enum class Stop : uint8_t {
 
 inline constexpr uint64_t kStepsForAMiss = 3000;  // on a fast network
 
+// Which loops a proof summarizes though it could follow them. It then knows less, but gets further.
+enum class Haste : uint8_t {
+  None,
+  Reading,  // those that store to no array
+  Private,  // those that store to no segment
+};
+
 // What a proof may cost, in steps.
 struct Effort {
   uint64_t budget = 0;  // each proven page adds to it
   uint64_t most = 1'500'000;
+  bool may_survey = true;  // whole functions, which is done once and takes milliseconds
+  Haste haste = Haste::None;
+  bool tries_hastes = false;  // all of them, and gives the best proof
 
   // Proof::useful of earlier proofs from this place. Without it, the proof goes as far as it can.
   std::optional<uint64_t> useful;
@@ -110,6 +120,8 @@ struct Proof {
   uint64_t steps = 0;   // its cost, in instructions of about 45 ns
   uint64_t useful = 0;  // how many it had run when it found the last pages that were worth their cost
   uint64_t wasted = 0;  // and after that
+  Haste haste = Haste::None;
+  uint64_t rejected = 0;  // the steps of proofs with other hastes
 };
 
 }  // namespace keyspan::x86::ahead

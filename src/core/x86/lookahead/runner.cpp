@@ -21,6 +21,7 @@ constexpr uint64_t kRedZone = 128;
 Proof Runner::prove(const ThreadStart& start, const Ignored& ignored) {
   if ((start.flags & kDirectionFlag) != 0) return {};
   fs_base_ = start.fs_base;
+  program_ = start.program;
   changing_ = {start.rseq};
   if (effort_.useful) go_well_past(*effort_.useful);
   stack_ = view_.region(start.general[kRsp]);
@@ -43,8 +44,8 @@ Proof Runner::prove(const ThreadStart& start, const Ignored& ignored) {
   if (why_ == Stop::Budget && steps_ > idle_at_) why_ = Stop::Idle;
   if (why_ == Stop::Budget && steps_ > content_at_) why_ = Stop::Content;
   publish();
-  return {written_.spans(), read_.spans(),         why_, why_rip_, steps_ + view_.cost(),
-          useful_.steps,    steps_ - useful_.steps};
+  return {written_.spans(), read_.spans(),          why_,         why_rip_, steps_ + view_.cost(),
+          useful_.steps,    steps_ - useful_.steps, effort_.haste};
 }
 
 bool Runner::is_spent() const {
@@ -65,8 +66,11 @@ bool Runner::run(State& state, absl::FunctionRef<bool(const State&)> done) {
   for (;;) {
     const Flow flow = step(state);
     if (flow == Flow::Stop || done(state)) return low_part_.arg = {}, flow != Flow::Stop;
-    if (flow != Flow::Back) continue;
-    on_lap(state, laps);
+    if (!begins_lap(*state.at.op, flow)) continue;
+    while (state.at.op->is_head && skip_quiet_loop(state)) {
+      if (failed_ || done(state)) return !failed_;
+    }
+    if (begins_lap(*state.at.op, flow)) on_lap(state, laps);
     if (asides_ == 0 && forks_.empty()) publish();
     if (failed_) return false;
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <utility>
@@ -98,6 +99,12 @@ class Runner {
   Value bit_and(const Value& a, const Value& b, unsigned size);
 
   // operands.cpp
+  Zones zones_of(uint64_t value) const;
+  Value placed(const Value& value) const {
+    return {value.now, value.width, value.step, value.width == 0 ? zones_of(value.now) : value.zones};
+  }
+  bool is_unsteady(const State& state, const Region& where, const Value& address) const;
+  void spoil(State& state, const Value& address);
   bool is_own_slot(Op& op, const Value& address);
   Value peek(const State& state, uint64_t start, unsigned size);
   Value address_of(const State& state, const Op& op) const;
@@ -133,6 +140,8 @@ class Runner {
 
   // branches.cpp
   Flow fork(State& x, Op& op);
+  bool take_both_arms(State& x, Op& op);
+  bool join(State& x, State& y, const Place& site, std::vector<Touch> written_by_x = {});  // into x
   void merge(State& x, const State& y);
 
   // Where two arms probably meet. A wrong answer only ends the proof.
@@ -141,13 +150,36 @@ class Runner {
   // loops.cpp
   State copy_of(const State& state);
   void on_lap(State& state, std::vector<std::unique_ptr<Lap>>& laps);
-  template <class Visit>
-  void pair_up(State& state, const State& other, Visit visit);
+  void pair_up(State& state, const State& other, absl::FunctionRef<void(Value&, const Value&)> visit);
+
+  // Forgets the memory that only `other` has written. Returns whether there was any.
+  static bool take_cells(State& state, const State& other);
 
   // Forgets what a lap that ended as `end` does not bear out. Returns whether it bore out everything.
   bool confirm(State& start, const State& end, int d);
   static Touch repeated(Touch touch, int d, uint64_t laps, bool solid);
   bool skip_laps(State& state, const Lap& before);
+
+  // summaries.cpp
+  FlowGraph* graph_from(uint64_t entry);
+  FlowGraph* graph_around(Op& op);
+  bool begins_lap(Op& op, Flow flow);
+  bool is_framed(const State& state) const;
+  bool widen(State& known, const State& other);  // returns whether it changed
+  bool flood(FlowGraph& graph, int loop, const State& start, std::vector<State>& exits);
+  bool flood_call(State& state);
+
+  // These leave the state as it was if they fail.
+  bool apply_effects(State& state, FlowGraph& graph, int loop);
+  bool summarize(State& state, FlowGraph& graph, int loop, Haste haste);
+  bool skip_quiet_loop(State& state);
+  bool leave_data_loop(State& state, Op& exit, int loop);
+
+  struct Summary {
+    Haste haste;  // unless it is None, the summary fails at a store that this does not allow
+    bool met_store = false;
+    int calls = 0;
+  };
 
   struct Fork {
     Place site, goal;
@@ -159,6 +191,7 @@ class Runner {
   const uint64_t reward_;
   uint64_t fs_base_ = 0;
   Region stack_;
+  Span program_;
   absl::flat_hash_map<std::pair<uint64_t, int64_t>, uint64_t> tables_;  // how many entries are linear
   std::vector<Span> changing_;  // words of steady memory that handlers or the kernel write
 
@@ -167,7 +200,7 @@ class Runner {
   struct {
     uint64_t steps = 0, worth = 0;
   } useful_;
-  bool failed_ = false, scouting_ = false, in_vector_op_ = false, has_written_ = false;
+  bool failed_ = false, scouting_ = false, in_vector_op_ = false;
   Stop why_ = Stop::Instruction;
   struct {
     Arg arg;
@@ -185,6 +218,8 @@ class Runner {
   uint64_t forgotten_ = 0;  // known values that went into smears
   std::vector<Fork> forks_;
   absl::flat_hash_map<Place, Patience> patience_;
+  Summary* summary_ = nullptr;                                   // that is under way
+  absl::flat_hash_set<std::pair<Place, Haste>> beyond_summary_;  // loops, by their heads
   Pages written_, read_;
 };
 

@@ -9,24 +9,6 @@ namespace {
 constexpr uint64_t kLongestFunction = 128 << 10;
 constexpr size_t kMostParts = 8;
 
-// By the sorted table of .eh_frame_hdr, in the one encoding that linkers give it.
-std::optional<Span> function_at(View& view, uint64_t rip) {
-  constexpr uint32_t kUsualEncodings = 0x3b031b01;
-  const uint64_t table = object_at(view, rip).value_or(Object()).unwind_table;
-  const auto word = [&](uint64_t address) { return extend(view.original(address, 4).now, 4); };
-  if (table == 0 || word(table) != kUsualEncodings) return std::nullopt;
-  const uint64_t entries = table + 12;
-  uint64_t low = 0;
-  for (uint64_t high = static_cast<uint32_t>(word(table + 8)); high > low + 1;) {
-    const uint64_t middle = (low + high) / 2;
-    (table + word(entries + 8 * middle) <= rip ? low : high) = middle;
-  }
-  const uint64_t start = table + word(entries + 8 * low);
-  const uint64_t length = word(table + word(entries + 8 * low + 4) + 12);
-  if (rip - start >= length || length > kLongestFunction) return std::nullopt;
-  return Span{start, start + length};
-}
-
 bool names(const Arg& arg, uint8_t number) { return arg.type == Arg::General && arg.number == number; }
 
 // Reads the whole function, and the parts of it that the compiler has moved elsewhere.
@@ -75,6 +57,24 @@ std::optional<Frame> survey_frame(View& view, Span function) {
 }
 
 }  // namespace
+
+// By the sorted table of .eh_frame_hdr, in the one encoding that linkers give it.
+std::optional<Span> function_at(View& view, uint64_t rip) {
+  constexpr uint32_t kUsualEncodings = 0x3b031b01;
+  const uint64_t table = object_at(view, rip).value_or(Object()).unwind_table;
+  const auto word = [&](uint64_t address) { return extend(view.original(address, 4).now, 4); };
+  if (table == 0 || word(table) != kUsualEncodings) return std::nullopt;
+  const uint64_t entries = table + 12;
+  uint64_t low = 0;
+  for (uint64_t high = static_cast<uint32_t>(word(table + 8)); high > low + 1;) {
+    const uint64_t middle = (low + high) / 2;
+    (table + word(entries + 8 * middle) <= rip ? low : high) = middle;
+  }
+  const uint64_t start = table + word(entries + 8 * low);
+  const uint64_t length = word(table + word(entries + 8 * low + 4) + 12);
+  if (rip - start >= length || length > kLongestFunction) return std::nullopt;
+  return Span{start, start + length};
+}
 
 // A variable lies at or above the address that is taken of it.
 bool uses_own_slot(View& view, const Op& op) {

@@ -16,6 +16,8 @@ struct Flags {
   bool carry_known = true;
   uint8_t size = 8;
   Value a, b;
+
+  bool operator==(const Flags&) const = default;
 };
 
 // Private memory that has been written ahead. One that is known has 8 bytes at most.
@@ -41,6 +43,7 @@ struct State {
   Place at;
   int calls = 0;
   uint32_t known_vectors = 0;
+  Zones spoiled = 0;  // by stores to unknown places: they now count as unsteady
   Flags flags;
   std::array<Value, 16> general;
   std::vector<Cell> cells;  // in order, and apart

@@ -1,15 +1,15 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include <bitset>
 #include <memory>
 #include <string>
 
-#include "x86/lookahead/op.h"
-#include "x86/lookahead/process.h"
-#include "x86/lookahead/value.h"
+#include "x86/lookahead/flow_graph.h"
+#include "x86/lookahead/state.h"
 
 namespace keyspan::x86::ahead {
 
@@ -29,11 +29,15 @@ struct Frame {
 };
 using Frames = absl::flat_hash_map<uint64_t, std::optional<Frame>>;  // by their functions
 
+using LoopSet = absl::flat_hash_set<std::pair<Place, Haste>>;  // by their heads
+
 // Decoded code, which outlasts a proof. Each proof checks the pages that it uses.
 struct CodeCache {
   absl::node_hash_map<uint64_t, Op> ops;
   absl::node_hash_map<uint64_t, CodePage> pages;
   Frames frames;
+  absl::node_hash_map<uint64_t, FlowGraph> graphs;  // by their entries
+  LoopSet storing_loops;                            // that make stores which the haste does not allow
   uint64_t proofs = 0;
   uint64_t marks = 0;
   bool stale = false;
@@ -71,7 +75,9 @@ class View {
   Op* op_at(uint64_t rip);
   bool is_current(const Op& op) { return op.page->checked == code_.proofs || check(*op.page); }
 
+  LoopSet& storing_loops() { return code_.storing_loops; }
   Frames& frames() { return code_.frames; }
+  absl::node_hash_map<uint64_t, FlowGraph>& graphs() { return code_.graphs; }
 
   // For Op::mark.
   uint64_t new_mark() { return ++code_.marks; }

@@ -20,6 +20,7 @@ x86::ahead::ThreadStart start_of(const SleepingThread& thread) {
   const auto is_function = [](uint64_t handler) { return handler > reinterpret_cast<uint64_t>(SIG_IGN); };
   x86::ahead::ThreadStart start{.flags = thread.flags, .rip = thread.rip, .fs_base = thread.fs_base};
   std::ranges::copy(thread.general, start.general.begin());
+  start.program = {thread.program_start, thread.program_end};
   start.rseq = {thread.rseq_start, thread.rseq_end};
   start.known_vectors = thread.known_vectors;
   std::memcpy(&start.vectors, thread.vectors, sizeof(start.vectors));
@@ -85,6 +86,7 @@ void Prover::prove(const pages::Fault& fault, Space& space, HostThread host, uid
   if (plan->brief && thread.tools != nullptr) {
     x86::ahead::Effort effort = plan->effort;
     effort.most = kMostStepsOnLoop;
+    effort.may_survey = false;
     const x86::ahead::Proof proof = thread.tools->prove(
         *start, address, effort, {.segments = segments, .now = wiring_.now(), .on_loop = &space.userfault()});
     if (proof.steps < effort.most && !thread.tools->process.was_refused()) {

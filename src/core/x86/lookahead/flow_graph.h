@@ -1,0 +1,63 @@
+#pragma once
+
+// The control flow of one function, and its nest of loops.
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "x86/lookahead/op.h"
+
+namespace keyspan::x86::ahead {
+
+class View;
+
+struct FlowGraph {
+  static constexpr int kNone = -1;
+
+  struct Node {
+    Op* op = nullptr;
+    std::array<int, 2> next{kNone, kNone};  // straight on, and by a jump
+    int loop = kNone;                       // the innermost that holds it
+    int ways_in = 0;
+  };
+
+  // All that a loop can change, if it has one way out, makes no call and stores only to plain variables.
+  struct Effects {
+    uint16_t generals = 0;
+    uint32_t vectors = 0;
+    std::vector<Op*> stores;
+    bool needs_frame = false;  // some are relative to rbp
+    std::vector<int> loops;    // itself and its inner ones
+    int exit = kNone;
+  };
+
+  // Every cycle in it passes its head, or lies within an inner loop.
+  struct Loop {
+    int parent = kNone;
+    int head = 0;
+    std::vector<int> nodes;                     // in order, with those of inner loops
+    std::array<std::optional<bool>, 2> ends{};  // see loop_ends
+    std::optional<Effects> effects;
+  };
+
+  int node_of(const Op* op) const;
+  bool holds(int loop, int node) const;
+  int loop_left_by(const Op* branch) const;  // the outermost
+
+  // The first node that all ways from both pass, in the same lap of the loop that holds both or at the start
+  // of the next. kNone if there is none.
+  int meeting(int a, int b);
+
+  std::vector<Node> nodes;  // in reverse postorder; none if the function is too long
+  std::vector<Loop> loops;
+  absl::flat_hash_map<const Op*, int> numbers;
+  absl::flat_hash_map<std::pair<int, int>, int> meetings;
+};
+
+// Takes every call to return, and follows no indirect jump. The function's main part stops at `end`.
+FlowGraph flow_graph(View& view, uint64_t entry, uint64_t end);
+
+}  // namespace keyspan::x86::ahead

@@ -1,0 +1,224 @@
+#include "x86/lookahead/termination.h"
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <bit>
+#include <map>
+
+#include "x86/lookahead/sharers.h"
+
+namespace keyspan::x86::ahead {
+
+namespace {
+
+// Variables are the registers, the two sides of the last comparison, and slots of the stack.
+enum : int { kLeft = 16, kRight, kFirstSlot, kVariables = 64, kNoVariable = -1 };
+constexpr size_t kMostNodes = 4000;
+
+// A value, in terms of the variables as they were at the start of the lap.
+struct Term {
+  uint64_t inputs = 0;
+  int64_t offset = 0;  // if it is not `plain` and has inputs, this names the instruction that made it
+  bool plain = false;  // its one input, plus the offset
+  bool data = false;   // it may depend on memory, or on the way through the lap
+
+  auto operator<=>(const Term&) const = default;
+};
+constexpr Term kData{.data = true};
+using Terms = std::array<Term, kVariables>;
+
+Term unchanged(int variable) { return {uint64_t{1} << variable, 0, true}; }
+
+class LapSurvey {
+ public:
+  LapSurvey(View& view, const FlowGraph& graph, int loop, bool framed)
+      : view_(view), graph_(graph), loop_(loop), head_(graph.loops[loop].head), framed_(framed) {
+    Terms terms;
+    for (int i = 0; i < kVariables; ++i) terms[i] = unchanged(i);
+    terms[kLeft] = terms[kRight] = kData;
+    pass(head_, terms);
+    while (!pending_.empty()) {
+      const int node = pending_.extract(pending_.begin()).value();
+      terms = before_.at(node);
+      pass(node, terms);
+    }
+  }
+
+  bool ends() const { return is_counted() || is_arithmetic(); }
+
+ private:
+  using Test = std::pair<Term, Term>;
+
+  // Runs on to the next place where ways part or meet.
+  void pass(int node, Terms& terms) {
+    for (;; node = graph_.nodes[node].next[0]) {
+      const auto& [op, next, loop, ways_in] = graph_.nodes[node];
+      if (op->what == Do::JumpIf && !(graph_.holds(loop_, next[0]) && graph_.holds(loop_, next[1])))
+        exits_[node] = std::minmax(terms[kLeft], terms[kRight]);
+      execute(*op, terms);
+      if (next[1] != FlowGraph::kNone || graph_.nodes[next[0]].ways_in > 1) break;
+    }
+    for (const int next : graph_.nodes[node].next) {
+      if (!graph_.holds(loop_, next)) continue;
+      auto [known, changed] = before_.try_emplace(next, terms);
+      for (int i = 0; i < kVariables; ++i) {
+        if (Term& term = known->second[i]; term != terms[i] && !term.data) term = kData, changed = true;
+      }
+      if (changed && next != head_) pending_.insert(next);
+    }
+  }
+
+  int variable(const Op& op, const Arg& arg, const Terms& terms) {
+    if (arg.type == Arg::General) return arg.number;
+    if (arg.type != Arg::Memory || op.index != kNoRegister || op.fs ||
+        (op.base != kRsp && (op.base != kRbp || !framed_)) || !terms[op.base].plain ||
+        terms[op.base].inputs != unchanged(op.base).inputs)
+      return kNoVariable;
+    const int slot =
+        slots_.try_emplace({op.base, terms[op.base].offset + op.displacement}, kFirstSlot + slots_.size())
+            .first->second;
+    if (slot >= kVariables) return kNoVariable;
+    users_[slot] = &op;
+    return slot;
+  }
+
+  Term read(const Op& op, const Arg& arg, const Terms& terms) {
+    if (arg.type == Arg::None || arg.type == Arg::Immediate) return {.offset = op.immediate};
+    const int number = variable(op, arg, terms);
+    return number == kNoVariable ? kData : arg.size < 4 ? mix(op, terms[number], {}) : terms[number];
+  }
+
+  static Term mix(const Op& op, const Term& a, const Term& b) {
+    const uint64_t inputs = a.inputs | b.inputs | unchanged(kRsp).inputs;
+    return a.data || b.data ? kData : Term{inputs, static_cast<int64_t>(op.rip)};
+  }
+
+  static Term plus(const Op& op, const Term& a, int64_t constant) {
+    return a.plain ? Term{a.inputs, a.offset + constant, true} : mix(op, a, {});
+  }
+
+  Term result(const Op& op, const Terms& terms) {
+    const auto left = [&] { return read(op, op.left, terms); };
+    const auto right = [&] { return read(op, op.right, terms); };
+    const auto general = [&](uint8_t number) { return number == kNoRegister ? Term() : terms[number]; };
+    const bool by_constant = op.right.type == Arg::Immediate;
+    // clang-format off
+    switch (op.what) {
+      case Do::Move: case Do::MoveSigned: return right();
+      case Do::Zero: return {};
+      case Do::Inc: return plus(op, left(), 1);
+      case Do::Dec: return plus(op, left(), -1);
+      case Do::Add: return by_constant ? plus(op, left(), op.immediate) : mix(op, left(), right());
+      case Do::Sub: return by_constant ? plus(op, left(), -op.immediate) : mix(op, left(), right());
+      case Do::Lea:
+        return op.index == kNoRegister ? plus(op, general(op.base), op.displacement)
+                                       : mix(op, general(op.base), general(op.index));
+      case Do::And: case Do::Test: case Do::Or: case Do::Xor: case Do::Not:
+      case Do::Neg: case Do::Mul: case Do::Shl: case Do::Shr: case Do::Sar: return mix(op, left(), right());
+      default: return kData;
+    }
+    // clang-format on
+  }
+
+  void execute(const Op& op, Terms& terms) {
+    if (op.what == Do::Call) {
+      for (const int number : {0, 1, 2, 6, 7, 8, 9, 10, 11, +kLeft, +kRight}) terms[number] = kData;
+      calls_ = true;
+      return;
+    }
+    const Term value = op.to.size < 4 ? kData : result(op, terms), top = terms[kRsp];
+    if (op.sets_flags) {
+      terms[kLeft] = op.what == Do::Cmp ? read(op, op.left, terms) : value;
+      terms[kRight] = op.what == Do::Cmp ? read(op, op.right, terms) : Term();
+    }
+    if (const int slot = op.stores ? variable(op, {Arg::Memory}, terms) : kNoVariable; slot != kNoVariable)
+      terms[slot] = value;
+    for (unsigned bits = op.generals_written; bits != 0; bits &= bits - 1)
+      terms[std::countr_zero(bits)] = value;
+    if (op.what == Do::Push || op.what == Do::Pop) terms[kRsp] = plus(op, top, op.what == Do::Push ? -8 : 8);
+  }
+
+  const Term& after_lap(int variable) const { return before_.at(head_)[variable]; }
+
+  static bool all_of(uint64_t variables, auto holds) {
+    for (; variables != 0; variables &= variables - 1) {
+      if (!holds(std::countr_zero(variables))) return false;
+    }
+    return true;
+  }
+
+  bool is_own(int variable) const { return variable < kFirstSlot || uses_own_slot(view_, *users_[variable]); }
+  bool is_fixed(const Term& term) const {
+    return !term.data && all_of(term.inputs, [&](int input) { return after_lap(input) == unchanged(input); });
+  }
+
+  bool counts(const Term& counter, const Term& bound, const Op& exit) const {
+    constexpr unsigned kEqual = 2, kParity = 5;
+    if (!counter.plain || exit.condition / 2 == kParity) return false;
+    const int variable = std::countr_zero(counter.inputs);
+    const Term& next = after_lap(variable);
+    return next.plain && next.inputs == counter.inputs && next.offset != 0 &&
+           (is_fixed(bound) || (bound.data && exit.condition / 2 != kEqual)) && (!calls_ || is_own(variable));
+  }
+
+  // A compiler may copy one test into several arms.
+  bool is_in_each_lap(const Test& test) const {
+    std::vector<int> pending{head_};
+    for (absl::flat_hash_set<int> seen; !pending.empty();) {
+      const int node = pending.back();
+      pending.pop_back();
+      if (const auto exit = exits_.find(node); exit != exits_.end() && exit->second == test) continue;
+      for (const int next : graph_.nodes[node].next) {
+        if (next == head_) return false;
+        if (graph_.holds(loop_, next) && seen.insert(next).second) pending.push_back(next);
+      }
+    }
+    return true;
+  }
+
+  bool is_counted() const {
+    return std::ranges::any_of(exits_, [&](const auto& exit) {
+      const auto& [a, b] = exit.second;
+      const Op& op = *graph_.nodes[exit.first].op;
+      return (counts(a, b, op) || counts(b, a, op)) && is_in_each_lap(exit.second);
+    });
+  }
+
+  bool is_arithmetic() const {
+    Term all;
+    for (const auto& [node, test] : exits_) {
+      all.inputs |= test.first.inputs | test.second.inputs;
+      all.data |= test.first.data || test.second.data;
+    }
+    for (uint64_t checked = 0; !all.data && checked != all.inputs;) {
+      all.data = !all_of(checked = all.inputs, [&](int input) {
+        all.inputs |= after_lap(input).inputs;
+        return !after_lap(input).data && is_own(input);
+      });
+    }
+    return !all.data && !is_fixed(all);
+  }
+
+  View& view_;
+  const FlowGraph& graph_;
+  const int loop_, head_;
+  const bool framed_;
+  bool calls_ = false;
+  std::map<int, Terms> before_;  // by node
+  absl::btree_set<int> pending_;
+  std::map<int, Test> exits_;
+  std::map<std::pair<uint8_t, int64_t>, int> slots_;  // by their base and offset
+  std::array<const Op*, kVariables> users_{};
+};
+
+}  // namespace
+
+bool loop_ends(View& view, FlowGraph& graph, int loop, bool framed) {
+  std::optional<bool>& ends = graph.loops[loop].ends[framed ? 1 : 0];
+  if (!ends)
+    ends = graph.loops[loop].nodes.size() <= kMostNodes && LapSurvey(view, graph, loop, framed).ends();
+  return *ends;
+}
+
+}  // namespace keyspan::x86::ahead
