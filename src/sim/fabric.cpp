@@ -77,6 +77,12 @@ Instant Fabric::departure(int from, int to) {
   return std::max(now, path.opens);
 }
 
+Instant Fabric::arrival(int from, int to, Instant earliest) {
+  if (!weather_.keeps_order) return earliest;
+  Instant& last = paths_[{from, to}].last_arrival;
+  return last = std::max(last, earliest);
+}
+
 void Fabric::count(int machine, const Bytes& bytes) {
   ++ports_[machine].traffic.messages;
   ports_[machine].traffic.bytes += bytes.size();
@@ -172,9 +178,9 @@ void Fabric::send_datagram(int from, int to, Topic topic, const Bytes& datagram)
   Random& random = sim_.random();
   if (!reaches(from, to, topic) || random.percent(weather_.datagram_loss)) return;
   const auto is_odd = [&] { return random.below(1000) < weather_.datagram_loss; };
-  const Duration wait = departure(from, to) - sim_.now();
+  const Instant departs = departure(from, to);
   for (int copies = is_odd() ? 2 : 1; copies > 0; --copies) {
-    sim_.after(wait + (is_odd() ? random.spread(1ms, 8s) : flight()), [=, this] {
+    sim_.at(arrival(from, to, departs + (is_odd() ? random.spread(1ms, 8s) : flight())), [=, this] {
       Endpoint* agent = ports_[to].agent;
       if (agent == nullptr || !agent->has_room_for_datagram()) return;
       count(to, datagram);

@@ -31,6 +31,8 @@ struct Weather {
   // The longest wait of the first packet to a peer after 30 s of silence, as where tunnels are made on
   // demand. The wait grows with the number of paths that the whole network is opening.
   Duration cold_start{};
+
+  bool keeps_order = false;  // jitter lets no datagram pass another on the same path
 };
 
 struct Traffic {
@@ -115,11 +117,13 @@ class Fabric {
   struct Path {
     Instant opens;
     Instant closes;
+    Instant last_arrival;
   };
 
   Instant departure(int from, int to);
   bool reaches(int from, int to, std::optional<Topic> datagram = {}) const;
   Duration flight();
+  Instant arrival(int from, int to, Instant earliest);
   void count(int machine, const Bytes& bytes);
   void shake_hands(int machine);
   void pump(const PipeRef& pipe);

@@ -43,6 +43,7 @@ int run(int argc, char** argv) {
   bool council_only = false;
   bool spread = false;
   bool list = false;
+  std::vector<std::string> steps;
   app.add_option("--seed", seed, "Run one seed in this process");
   app.add_flag("-v,--trace", verbosity,
                "Show faults and decisions; twice for calls too, three times for packets");
@@ -71,7 +72,7 @@ int run(int argc, char** argv) {
   auto* sized = app.add_option("--nodes", fleet.nodes, "Measure traffic on a cluster of this size")
                     ->check(CLI::Range(4, 1000))
                     ->excludes(seeds, named);
-  const auto add_time = [&](const char* name, Duration& time, Duration unit, const char* meaning) {
+  const auto add_time = [&](const char* name, auto& time, Duration unit, const char* meaning) {
     app.add_option_function<int>(
            name, [&time, unit](int count) { time = count * unit; }, meaning)
         ->check(CLI::Range(0, 100'000))
@@ -80,11 +81,13 @@ int run(int argc, char** argv) {
   add_time("--packet-us", fleet.packet_cost, 1us, "Processor time for each packet");
   add_time("--cold-ms", fleet.cold_start, 1ms, "The longest wait of a first packet to a peer");
   add_time("--start-s", fleet.start_spread, 1s, "The span over which the agents start");
+  add_time("--rest-s", fleet.rest, 1s, "How long the cluster is idle before programs start");
   app.add_option("--patchy", fleet.patchy, "Machines with no path to a quarter of the others")
       ->check(CLI::Range(0, 100))
       ->needs(sized);
   app.add_flag("--council", council_only, "Run no programs, and try the leader instead")->needs(sized);
   app.add_flag("--spread", spread, "Have every node call every shard at a fixed rate instead")->needs(sized);
+  app.add_option("--job", steps, "Time these steps of a job instead")->delimiter(',')->check(CLI::IsMember(job_steps()))->needs(sized);
   CLI11_PARSE(app, argc, argv);
 
   if (list) {
@@ -103,6 +106,8 @@ int run(int argc, char** argv) {
   Simulation sim(seed, static_cast<Verbosity>(std::min(verbosity, static_cast<int>(Verbosity::Packets))));
   if (council_only) {
     run_council_at_scale(sim, fleet);
+  } else if (!steps.empty()) {
+    run_job(sim, fleet, steps);
   } else if (spread) {
     run_spread_load(sim, fleet);
   } else if (fleet.nodes > 0) {

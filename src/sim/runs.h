@@ -2,6 +2,8 @@
 
 // The kinds of run. Each returns only if every check passed.
 
+#include <optional>
+#include <string>
 #include <vector>
 
 #include "sim/simulation.h"
@@ -39,7 +41,12 @@ struct Fleet {
   Duration cold_start{};   // see Weather
   Duration start_spread = 2s;
   int patchy = 0;  // machines that lack a path to many others
+  std::optional<Duration> rest;  // before programs start; by default, as long as idle paths take to cool
 };
+
+// Times the named steps of a job that has six processes on each node, across round trips of 2 ms.
+void run_job(Simulation& sim, const Fleet& fleet, const std::vector<std::string>& steps);
+std::vector<std::string> job_steps();
 
 // Start-up, a creation storm, load and one crash, with default settings. Prints the busiest node's traffic.
 void run_at_scale(Simulation& sim, const Fleet& fleet);
