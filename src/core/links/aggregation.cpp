@@ -53,9 +53,7 @@ void Aggregation::send_due_bundles(Time now) {
 }
 
 void Aggregation::send_bundle(Peer& peer) {
-  const Address* address = peers_.address_of(peer.id);
-  if (address != nullptr && !peer.bundle.empty())
-    network_.send_datagram(*address, Topic::DataPackets, encode(peer.bundle, Format::Compact));
+  if (!peer.bundle.empty()) peers_.send_bundle(peer, peer.bundle, clock_.now());
   peer.bundle.clear();
   peer.bundled = 0;
 }

@@ -8,8 +8,8 @@ namespace keyspan::links {
 // still run from end to end, so an aggregator that fails only loses data packets.
 class Aggregation {
  public:
-  Aggregation(NodeId self, const ClusterMap& map, const Clock& clock, Network& network, Peers& peers)
-      : self_(self), map_(map), clock_(clock), network_(network), peers_(peers) {}
+  Aggregation(NodeId self, const ClusterMap& map, const Clock& clock, Peers& peers)
+      : self_(self), map_(map), clock_(clock), peers_(peers) {}
 
   void take_advice(Peer& peer, const Advice& advice);
 
@@ -28,7 +28,6 @@ class Aggregation {
   const NodeId self_;
   const ClusterMap& map_;
   const Clock& clock_;
-  Network& network_;
   Peers& peers_;
   Agenda<NodeId> bundles_;
   uint64_t data_packets_bundled_ = 0;

@@ -19,6 +19,8 @@ constexpr Duration kReportGapEvery = 10ms;
 constexpr Duration kMeasureEvery = 100ms;
 constexpr Duration kSlowNetwork = 500us;  // a round trip
 constexpr int kUngathered = 3;  // a burst this long leaves at once: a lock's claim, release and next take
+constexpr Offset kWorthAHandshake = 32 << 10;
+constexpr size_t kMostEagerHandshakes = 64;  // members
 
 static_assert(DataPacket::kOverhead + Flight::kPiece <= kBundleRoom);
 
@@ -26,11 +28,6 @@ static_assert(DataPacket::kOverhead + Flight::kPiece <= kBundleRoom);
 // the round trip is long, a small part of it spent on gathering them is cheap.
 Duration gathering_time(Duration round_trip) {
   return round_trip < 200us ? 0ns : std::min<Duration>(round_trip / 4, 400us);
-}
-
-// A page is quicker in one write to a connection than in four datagrams.
-bool is_small(const OutStream& out, Lane lane) {
-  return out.unsent() <= (lane == Lane::Calls ? Flight::kBurst : 3 * Flight::kPiece);
 }
 
 }  // namespace
@@ -74,10 +71,19 @@ void Links::flush() {
   }
 }
 
+// A page is quicker in one write to a connection than in four datagrams. But among many nodes most pairs
+// exchange only a few, and one page that all read would cost its home a handshake with each.
+bool Links::is_small(const Channel& channel, Lane lane) const {
+  const OutStream& out = channel.out;
+  const bool spares_handshake = channel.framed == 0 && out.acknowledged() + out.unacknowledged() <= kWorthAHandshake &&
+      (map_.members.size() > kMostEagerHandshakes || KS_BAD_LUCK("links: a small cluster sends a page in datagrams"));
+  return out.unsent() <= (lane == Lane::Calls || spares_handshake ? Flight::kBurst : 3 * Flight::kPiece);
+}
+
 // True if the lane is to wait for more, because several left a moment ago.
 bool Links::gather(Peer& peer, Lane lane, Time now) {
   Channel& channel = peer.channels[index(lane)];
-  if (channel.out.unsent() == 0 || !is_small(channel.out, lane)) return false;
+  if (channel.out.unsent() == 0 || !is_small(channel, lane)) return false;
   if (now >= channel.gather_until) {
     const Duration gap = gathering_time(least_round_trip_.value_or(0ns));
     channel.gather_until = std::max(channel.gather_until, now - (kUngathered - 1) * gap) + gap;
@@ -103,16 +109,16 @@ void Links::transmit(Peer& peer, Lane lane, Time now) {
   if (hop == nullptr || channel.broken || channel.out.unsent() == 0) return;
   if (!peer.met && peer.relay == kNoNode) introduce(peer, now);  // also for frames, since it tests the path
   if (now >= peer.pad_at) send_padding(peer, now);
-  if (peer.relay != kNoNode || peer.pad_at != kNever || !is_small(channel.out, lane) ||
+  if (peer.relay != kNoNode || peer.pad_at != kNever || !is_small(channel, lane) ||
       !channel.flight.admits(channel.out, now) || KS_BAD_LUCK("links: a small piece takes the connection")) {
     return send_frames(peer, lane, *hop);
   }
   if (!peer.met) return;
-  const Address* aggregator = lane == Lane::Calls ? aggregator_address(peer, now) : nullptr;
+  Peer& first = lane == Lane::Calls ? first_hop(peer, now) : peer;
   while (std::optional<Piece> piece = channel.out.take(Flight::kPiece)) {
     channel.flight.on_sent({piece->offset, piece->offset + piece->bytes.size()}, now,
                            peers_.paced(Flight::kTimeOut));
-    send_data_packet(peer, lane, std::move(*piece), false, aggregator);
+    send_data_packet(peer, lane, std::move(*piece), false, first);
     // On so busy a stream, more will soon come to fill the last data packet.
     if (gathered && channel.out.unsent() < Flight::kPiece && gather(peer, lane, now)) {
       channel.dirty = true;
@@ -139,26 +145,24 @@ void Links::send_frames(Peer& peer, Lane lane, const Address& hop) {
   }
 }
 
-// Null unless the peer has named one that data packets can reach.
-const Address* Links::aggregator_address(const Peer& peer, Time now) {
+// The peer itself, unless it has named an aggregator that data packets can reach.
+Peer& Links::first_hop(Peer& peer, Time now) {
   Peer* aggregator = aggregation_.aggregator_for(peer, now);
-  if (aggregator == nullptr) return nullptr;
-  if (aggregator->met) return peers_.address_of(aggregator->id);
+  if (aggregator == nullptr) return peer;
+  if (aggregator->met) return *aggregator;
   introduce(*aggregator, now);
-  return nullptr;
+  return peer;
 }
 
 // What is sent again takes the direct path.
 void Links::send_data_packet(Peer& peer, Lane lane, Piece piece, bool wants_receipt,
-                             const Address* aggregator) {
-  const Address* address = aggregator != nullptr ? aggregator : peers_.address_of(peer.id);
-  if (address == nullptr) return;
+                             Peer& hop) {
   const Time now = clock_.now();
   crowding_.on_data_packet(now);
   Bundle alone;
   alone.push_back({self_, peer.id, lane, peer.channels[index(lane)].report(), wants_receipt, false,
                    crowding_.advice(peer.id, peer.share, now), std::move(piece)});
-  network_.send_datagram(*address, Topic::DataPackets, encode(alone, Format::Compact));
+  peers_.send_bundle(hop, alone, now);
 }
 
 // As large as a data packet can be. No call waits for it.
@@ -180,7 +184,7 @@ void Links::send_padding(Peer& peer, Time now) {
 void Links::send_again(Peer& peer, Lane lane, Span span) {
   while (span.begin < span.end) {
     const Span next{span.begin, std::min(span.end, span.begin + Flight::kPiece)};
-    send_data_packet(peer, lane, peer.channels[index(lane)].out.again(next), next.end == span.end, nullptr);
+    send_data_packet(peer, lane, peer.channels[index(lane)].out.again(next), next.end == span.end, peer);
     span.begin = next.end;
   }
 }
@@ -363,6 +367,7 @@ void Links::send_receipt(Peer& peer) {
 }
 
 void Links::on_map(const MapChange& change) {
+  if (!change.members.empty()) greeter_.on_members_changed(clock_.now());
   for (NodeId id : change.members) {
     if (map_.find(id) == nullptr) {
       paths_.forget(id);
@@ -375,7 +380,7 @@ void Links::on_map(const MapChange& change) {
 
 Time Links::next_deadline() const {
   return std::min(
-      {paths_.next_check(), peers_.next_alarm(), first_time(gathering_), aggregation_.next_bundle()});
+      {paths_.next_check(), peers_.next_alarm(), first_time(gathering_), aggregation_.next_bundle(), greeter_.next_turn()});
 }
 
 void Links::tick() {
@@ -385,6 +390,7 @@ void Links::tick() {
   aggregation_.send_due_bundles(now);
   while (Peer* peer = peers_.take_alarm(now)) on_alarm(*peer, now);
   if (now >= paths_.next_check()) paths_.check_all(now);
+  if (now >= greeter_.next_turn()) greeter_.take_turn(now);
 }
 
 void Links::on_alarm(Peer& peer, Time now) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "links/aggregation.h"
+#include "links/greeter.h"
 #include "links/path_probes.h"
 #include "links/paths.h"
 #include "links/peers.h"
@@ -50,12 +51,13 @@ class Links final : public NetworkListener {
   uint64_t data_packets_aggregated() const { return aggregation_.data_packets_bundled(); }
 
  private:
+  bool is_small(const Channel& channel, Lane lane) const;
   bool gather(Peer& peer, Lane lane, Time now);
   void measure(Peer& peer, Time now);
   void transmit(Peer& peer, Lane lane, Time now);
   void send_frames(Peer& peer, Lane lane, const Address& hop);
-  const Address* aggregator_address(const Peer& peer, Time now);
-  void send_data_packet(Peer& peer, Lane lane, Piece piece, bool wants_receipt, const Address* aggregator);
+  Peer& first_hop(Peer& peer, Time now);
+  void send_data_packet(Peer& peer, Lane lane, Piece piece, bool wants_receipt, Peer& hop);
   void send_padding(Peer& peer, Time now);
   void send_again(Peer& peer, Lane lane, Span span);
   void introduce(Peer& peer, Time now);
@@ -81,7 +83,8 @@ class Links final : public NetworkListener {
   Peers peers_{self_, map_, network_};
   Paths paths_;
   PathProbes path_probes_{self_, map_, clock_, peers_, paths_, random_};
-  Aggregation aggregation_{self_, map_, clock_, network_, peers_};
+  Aggregation aggregation_{self_, map_, clock_, peers_};
+  Greeter greeter_{self_, map_, peers_, random_};
   Crowding crowding_;
 
   std::vector<NodeId> owed_receipt_;

@@ -72,6 +72,13 @@ void Peers::send_ping(const Ping& ping) {
   if (hop != nullptr) network_.send_datagram(*hop, Topic::Links, encode(ping));
 }
 
+void Peers::send_bundle(Peer& hop, const Bundle& bundle, Time now) {
+  const Address* address = address_of(hop.id);
+  if (address == nullptr) return;
+  hop.data_packet_sent_at = now;
+  network_.send_datagram(*address, Topic::DataPackets, encode(bundle, Format::Compact));
+}
+
 void Peers::mark_dirty(Peer& peer, Lane lane) {
   if (!std::exchange(peer.channels[index(lane)].dirty, true)) dirty_.emplace_back(peer.id, lane);
 }

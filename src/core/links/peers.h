@@ -73,6 +73,7 @@ struct Peer {
   bool met = false;  // data packets can pass
   bool owed_receipt = false;
   bool watched = false;
+  std::optional<Time> data_packet_sent_at;  // the last, by the direct path
   Crowding::Share share;
   NodeId aggregator = kNoNode;  // as it advises
   Time aggregator_until;
@@ -114,6 +115,7 @@ class Peers {
   const Address* address_of(NodeId id) const;
   const Address* next_hop(const Peer& peer) const;
   void send_ping(const Ping& ping);
+  void send_bundle(Peer& hop, const Bundle& bundle, Time now);
 
   // The lanes that the next flush is to look at.
   std::vector<std::pair<NodeId, Lane>>& dirty() { return dirty_; }
