@@ -16,7 +16,7 @@ constexpr Duration kRoundTrip = 2ms;
 constexpr Duration kPatience = 600s;
 constexpr int kSets = 2000;
 constexpr int kQueues = 300;
-constexpr int kRounds = 30;
+constexpr int kRounds = 50;  // a home takes over half a second to call in aggregators
 
 // Between two idle agents, with the cost of its four packets, a round trip takes kRoundTrip on average.
 Blueprint blueprint_for(const Fleet& fleet) {
@@ -50,7 +50,8 @@ class Job {
     int winners = 0;
     print_time("all race for a key", run_all([&](Process& process, int) -> Task {
                  const sysv::Result made = co_await process.call(get(Kind::Set, key, 1, kCreate));
-                 sim_.require(made.value >= 0 || made.value == -EEXIST, "job: a creation gave {}", made.value);
+                 sim_.require(made.value >= 0 || made.value == -EEXIST, "job: a creation gave {}",
+                              made.value);
                  winners += made.value >= 0 ? 1 : 0;
                }));
     sim_.require(winners == 1, "job: an exclusive creation had {} winners", winners);
@@ -62,7 +63,8 @@ class Job {
     for (const int flags : {IPC_CREAT | 0600, 0600}) {
       const Duration time = run_all([&](Process& process, int) -> Task {
         for (int i = 0; i < kSets + kQueues; ++i) {
-          const sysv::Request request = get(i < kSets ? Kind::Set : Kind::Queue, first_key + i, i < kSets ? 8 : 0, flags);
+          const sysv::Request request =
+              get(i < kSets ? Kind::Set : Kind::Queue, first_key + i, i < kSets ? 8 : 0, flags);
           const sysv::Result id = co_await process.call(request);
           sim_.require(id.value >= 0 && ids.try_emplace(i, id.value).first->second == id.value,
                        "job: key {} gave {}", first_key + i, id.value);
@@ -154,7 +156,9 @@ class Job {
 
   int32_t create(Kind kind, uint64_t size) {
     sysv::Result made;
-    run_one([&](Process& process) -> Task { made = co_await process.call(get(kind, next_key_++, size, kCreate)); });
+    run_one([&](Process& process) -> Task {
+      made = co_await process.call(get(kind, next_key_++, size, kCreate));
+    });
     sim_.require(made.value >= 0, "job: a creation gave {}", made.value);
     return static_cast<int32_t>(made.value);
   }

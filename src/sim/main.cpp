@@ -87,7 +87,10 @@ int run(int argc, char** argv) {
       ->needs(sized);
   app.add_flag("--council", council_only, "Run no programs, and try the leader instead")->needs(sized);
   app.add_flag("--spread", spread, "Have every node call every shard at a fixed rate instead")->needs(sized);
-  app.add_option("--job", steps, "Time these steps of a job instead")->delimiter(',')->check(CLI::IsMember(job_steps()))->needs(sized);
+  app.add_option("--job", steps, "Time these steps of a job instead")
+      ->delimiter(',')
+      ->check(CLI::IsMember(job_steps()))
+      ->needs(sized);
   CLI11_PARSE(app, argc, argv);
 
   if (list) {

@@ -40,7 +40,7 @@ struct Fleet {
   Duration packet_cost{};  // processor time for each packet
   Duration cold_start{};   // see Weather
   Duration start_spread = 2s;
-  int patchy = 0;  // machines that lack a path to many others
+  int patchy = 0;                // machines that lack a path to many others
   std::optional<Duration> rest;  // before programs start; by default, as long as idle paths take to cool
 };
 

@@ -12,10 +12,10 @@ constexpr Duration kAdviceLasts = 1s;
 }  // namespace
 
 void Aggregation::take_advice(Peer& peer, const Advice& advice) {
+  peer.busy = advice.busy;
   if (peer.aggregator == kNoNode && advice.aggregator == kNoNode) return;
   const Time now = clock_.now();
-  peer.aggregator =
-      now < peer.aggregator_shunned_until || advice.aggregator == self_ ? kNoNode : advice.aggregator;
+  peer.aggregator = now < peer.direct_until || advice.aggregator == self_ ? kNoNode : advice.aggregator;
   peer.aggregator_until = now + kAdviceLasts;
 }
 
@@ -28,11 +28,9 @@ Peer* Aggregation::aggregator_for(const Peer& peer, Time now) {
   return aggregator;
 }
 
-void Aggregation::bundle(DataPacket data_packet) {
-  if (std::exchange(data_packet.aggregated, true) || data_packet.piece.bytes.size() > Flight::kPiece) return;
-  Peer* found = peers_.find(data_packet.to);
+void Aggregation::bundle(NodeId hop, DataPacket data_packet) {
+  Peer* found = peers_.find(hop);
   if (found == nullptr) return;
-  KS_PROBE("links: a data packet went through an aggregator");
   Peer& peer = *found;
   const size_t size = encode(data_packet, Format::Compact).size();
   if (peer.bundled + size > kBundleRoom) send_bundle(peer);
@@ -40,7 +38,10 @@ void Aggregation::bundle(DataPacket data_packet) {
     peer.bundle_until = clock_.now() + kBundleFor;
     bundles_.emplace(peer.bundle_until, peer.id);
   }
-  ++data_packets_bundled_;
+  if (data_packet.route == Route::Aggregated) {
+    KS_PROBE("links: a data packet went through an aggregator");
+    ++data_packets_bundled_;
+  }
   peer.bundled += size;
   peer.bundle.push_back(std::move(data_packet));
 }

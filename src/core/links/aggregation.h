@@ -17,7 +17,7 @@ class Aggregation {
   Peer* aggregator_for(const Peer& peer, Time now);
 
   // Takes a data packet for another node.
-  void bundle(DataPacket data_packet);
+  void bundle(NodeId hop, DataPacket data_packet);
   uint64_t data_packets_bundled() const { return data_packets_bundled_; }
   Time next_bundle() const { return first_time(bundles_); }
   void send_due_bundles(Time now);

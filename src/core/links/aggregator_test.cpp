@@ -102,7 +102,8 @@ class AggregatorTest : public testing::Test, public TestEnd::Wire {
 TEST(DataPacket, HasTheStatedOverhead) {
   constexpr uint64_t kMost = UINT64_MAX;
   const Piece piece{kMost, Bytes(std::string(Flight::kPiece, '.'))};
-  const DataPacket data_packet{kMost, kMost, Lane::Repair, kMost, true, true, {kMost, true}, piece};
+  const DataPacket data_packet{kMost, kMost,           Lane::Repair,  kMost, true,
+                               true,  Route::Returned, {kMost, true}, piece};
   EXPECT_EQ(encode(data_packet, Format::Compact).size(), DataPacket::kOverhead + Flight::kPiece);
 }
 

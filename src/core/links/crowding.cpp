@@ -20,7 +20,13 @@ constexpr int kHeavyAbove = 900;
 // Each change of path reorders a few data packets, so it must be rare.
 constexpr Duration kHeavyFor = 1s;
 
+constexpr size_t kMembersPerAggregator = 100;
+
 }  // namespace
+
+void Crowding::set_members(size_t members) {
+  aggregators_.resize(std::max(kFewestAggregators, members / kMembersPerAggregator));
+}
 
 void Crowding::on_data_packet(Time now) {
   if (const Duration span = now - window_; span >= kWindow) {
@@ -50,7 +56,7 @@ void Crowding::on_calls(Share& peer) {
 
 void Crowding::on_heard(NodeId id, const Share& peer, const Advice& advice, Time now) {
   if (!crowded_) return;
-  auto* place = std::ranges::find(aggregators_, id, &Aggregator::id);
+  auto place = std::ranges::find(aggregators_, id, &Aggregator::id);
   if (advice.busy || peer.heavy) {
     if (place != aggregators_.end()) *place = {};
     return;

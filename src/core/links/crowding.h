@@ -1,6 +1,6 @@
 #pragma once
 
-#include <array>
+#include <vector>
 
 #include "base/time.h"
 #include "model/ids.h"
@@ -31,6 +31,9 @@ class Crowding {
   // An aggregator costs a hop and a wait, which is too much on a fast network.
   void allow(bool allowed) { allowed_ = allowed; }
 
+  // A larger crowd needs more aggregators, or they would be slower than the node that they relieve.
+  void set_members(size_t members);
+
   // For each of this node's own data packets, either way.
   void on_data_packet(Time now);
 
@@ -43,6 +46,8 @@ class Crowding {
   Advice advice(NodeId id, const Share& peer, Time now) const;
 
  private:
+  static constexpr size_t kFewestAggregators = 4;
+
   struct Aggregator {
     NodeId id = kNoNode;
     Time heard_at;
@@ -55,7 +60,7 @@ class Crowding {
   bool busy_ = false;
   bool is_high_ = false;  // from_crowd_, in the last window
   bool crowded_ = false;
-  std::array<Aggregator, 4> aggregators_;
+  std::vector<Aggregator> aggregators_{kFewestAggregators};
 };
 
 }  // namespace keyspan::links

@@ -31,7 +31,7 @@ class Greeter {
 
   Time next_turn_ = kNever;
   Time calm_at_;
-  NodeId visited_ = self_;  // each node begins at another place
+  NodeId visited_ = self_;      // each node begins at another place
   size_t needless_visits_ = 0;  // in a row
   std::deque<std::pair<NodeId, Time>> unanswered_;
 };

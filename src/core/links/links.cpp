@@ -17,7 +17,6 @@ constexpr Offset kReportFramesAbove = OutStream::kWindow / 8;
 constexpr Offset kReportDataPacketsAbove = Flight::kWindow / 4;
 constexpr Duration kReportGapEvery = 10ms;
 constexpr Duration kMeasureEvery = 100ms;
-constexpr Duration kSlowNetwork = 500us;  // a round trip
 constexpr int kUngathered = 3;  // a burst this long leaves at once: a lock's claim, release and next take
 constexpr Offset kWorthAHandshake = 32 << 10;
 constexpr size_t kMostEagerHandshakes = 64;  // members
@@ -56,6 +55,7 @@ void Links::send(NodeId to, Lane lane, const Bytes& message) {
 void Links::flush() {
   if (!needs_flush()) return;
   const Time now = clock_.now();
+  fan_out_.begin(peers_.dirty().size(), round_trips_);
   for (const auto& [id, lane] : peers_.dirty()) {
     Peer* found = peers_.find(id);
     if (found == nullptr) continue;
@@ -64,6 +64,7 @@ void Links::flush() {
     peer.channels[index(lane)].dirty = false;
     transmit(peer, lane, now);
   }
+  fan_out_.end(now);
   peers_.dirty().clear();
   for (NodeId id : std::exchange(owed_receipt_, {})) {
     Peer* found = peers_.find(id);
@@ -75,8 +76,10 @@ void Links::flush() {
 // exchange only a few, and one page that all read would cost its home a handshake with each.
 bool Links::is_small(const Channel& channel, Lane lane) const {
   const OutStream& out = channel.out;
-  const bool spares_handshake = channel.framed == 0 && out.acknowledged() + out.unacknowledged() <= kWorthAHandshake &&
-      (map_.members.size() > kMostEagerHandshakes || KS_BAD_LUCK("links: a small cluster sends a page in datagrams"));
+  const bool spares_handshake = channel.framed == 0 &&
+                                out.acknowledged() + out.unacknowledged() <= kWorthAHandshake &&
+                                (map_.members.size() > kMostEagerHandshakes ||
+                                 KS_BAD_LUCK("links: a small cluster sends a page in datagrams"));
   return out.unsent() <= (lane == Lane::Calls || spares_handshake ? Flight::kBurst : 3 * Flight::kPiece);
 }
 
@@ -85,7 +88,7 @@ bool Links::gather(Peer& peer, Lane lane, Time now) {
   Channel& channel = peer.channels[index(lane)];
   if (channel.out.unsent() == 0 || !is_small(channel, lane)) return false;
   if (now >= channel.gather_until) {
-    const Duration gap = gathering_time(least_round_trip_.value_or(0ns));
+    const Duration gap = gathering_time(round_trips_.usual().value_or(0ns));
     channel.gather_until = std::max(channel.gather_until, now - (kUngathered - 1) * gap) + gap;
     return false;
   }
@@ -155,13 +158,14 @@ Peer& Links::first_hop(Peer& peer, Time now) {
 }
 
 // What is sent again takes the direct path.
-void Links::send_data_packet(Peer& peer, Lane lane, Piece piece, bool wants_receipt,
-                             Peer& hop) {
+void Links::send_data_packet(Peer& peer, Lane lane, Piece piece, bool wants_receipt, Peer& hop) {
   const Time now = clock_.now();
   crowding_.on_data_packet(now);
   Bundle alone;
-  alone.push_back({self_, peer.id, lane, peer.channels[index(lane)].report(), wants_receipt, false,
+  alone.push_back({self_, peer.id, lane, peer.channels[index(lane)].report(), wants_receipt,
+                   lane == Lane::Calls && FanOut::may_be_overtaken(peer, now), Route::Direct,
                    crowding_.advice(peer.id, peer.share, now), std::move(piece)});
+  if (lane == Lane::Calls && &hop == &peer && fan_out_.take(peer, alone.front(), now)) return;
   peers_.send_bundle(hop, alone, now);
 }
 
@@ -202,10 +206,10 @@ void Links::introduce(Peer& peer, Time now) {
 
 void Links::on_met(Peer& peer, const Ping& ping) {
   if (ping.kind == Ping::Kind::Answer && ping.asked_at > Time()) {
-    least_round_trip_ = std::min(least_round_trip_.value_or(Duration::max()), clock_.now() - ping.asked_at);
-    crowding_.allow(*least_round_trip_ >= kSlowNetwork);
+    round_trips_.add(peer.id, clock_.now() - ping.asked_at);
+    crowding_.allow(round_trips_.is_slow());
   }
-  if (!least_round_trip_) measure(peer, clock_.now());
+  if (!round_trips_.usual()) measure(peer, clock_.now());
   if (!std::exchange(peer.met, true)) peers_.mark_unsent(peer);
 }
 
@@ -228,6 +232,7 @@ void Links::on_frame(const Address& /*from*/, Lane lane, Bytes bytes) {
     return peers_.send_ping({self_, peer->id, kNoNode, Ping::Kind::Connected});
 
   Channel& channel = peer->channels[index(lane)];
+  note_gap(*peer, channel, frame->piece, false);
   if (!accept(*peer, lane, frame->received, std::move(frame->piece), kReportFramesAbove)) return;
   channel.report_by = std::min(channel.report_by, clock_.now() + peers_.paced(kReportFrameAfter));
   peers_.set_alarm(*peer, channel.report_by);
@@ -272,7 +277,7 @@ void Links::on_ping(const Address& from, const Ping& ping) {
 }
 
 void Links::on_data_packet(DataPacket data_packet) {
-  if (data_packet.to != self_) return aggregation_.bundle(std::move(data_packet));
+  if (data_packet.to != self_) return pass_on(std::move(data_packet));
   if (data_packet.lane == DataPacket::kPadding)
     return peers_.send_ping({self_, data_packet.from, kNoNode, Ping::Kind::Padded});
   if (std::ranges::count(kLanes, data_packet.lane) == 0) return;
@@ -281,11 +286,12 @@ void Links::on_data_packet(DataPacket data_packet) {
   const Time now = clock_.now();
   crowding_.on_data_packet(now);
   if (data_packet.lane == Lane::Calls) crowding_.on_calls(peer->share);
-  if (!data_packet.aggregated) crowding_.on_heard(peer->id, peer->share, data_packet.advice, now);
+  if (data_packet.route == Route::Direct) crowding_.on_heard(peer->id, peer->share, data_packet.advice, now);
   aggregation_.take_advice(*peer, data_packet.advice);
 
   Channel& channel = peer->channels[index(data_packet.lane)];
   if (data_packet.wants_receipt) owe_receipt(*peer);
+  note_gap(*peer, channel, data_packet.piece, data_packet.overtakes);
   if (!accept(*peer, data_packet.lane, data_packet.received, std::move(data_packet.piece),
               kReportDataPacketsAbove))
     return;
@@ -294,11 +300,31 @@ void Links::on_data_packet(DataPacket data_packet) {
   peers_.set_alarm(*peer, channel.report_time());
 }
 
+// No data packet takes more than one detour.
+void Links::pass_on(DataPacket data_packet) {
+  if (data_packet.piece.bytes.size() > Flight::kPiece) return;
+  const Time now = clock_.now();
+  const NodeId from = data_packet.from;
+  const NodeId to = data_packet.to;
+  if (data_packet.route == Route::Direct) {
+    data_packet.route = Route::Aggregated;
+    aggregation_.bundle(to, std::move(data_packet));
+  } else if (data_packet.route == Route::FannedOut && !fan_out_.pass_on(data_packet, now)) {
+    data_packet.route = Route::Returned;
+    aggregation_.bundle(from, std::move(data_packet));
+  } else if (data_packet.route == Route::Returned && from == self_) {
+    KS_PROBE("links: a data packet could not fan out");
+    Peer* peer = peers_.find(to);
+    if (peer == nullptr) return;
+    peer->shun_detours(now);
+    peers_.send_bundle(*peer, {data_packet}, now);
+  }
+}
+
 // True if a receipt is owed, but not at once.
 bool Links::accept(Peer& peer, Lane lane, Offset received, Piece piece, Offset report_above) {
   acknowledge(peer, lane, received);
   Channel& channel = peer.channels[index(lane)];
-  if (piece.offset > channel.in.received()) note_gap(peer, channel);
   channel.in.accept(std::move(piece),
                     [&](Bytes message) { listener_.on_message(peer.id, std::move(message)); });
   const Offset unreported = channel.in.received() - channel.reported;
@@ -309,12 +335,13 @@ bool Links::accept(Peer& peer, Lane lane, Offset received, Piece piece, Offset r
 }
 
 // A gap that stays open is reported again, since the report or its answer may have been lost.
-void Links::note_gap(Peer& peer, Channel& channel) {
+void Links::note_gap(Peer& peer, Channel& channel, const Piece& piece, bool overtakes) {
+  if (piece.offset <= channel.in.received()) return;
   const Time now = clock_.now();
   if (channel.gap == channel.in.received() && now - channel.gap_reported_at < kReportGapEvery) return;
   channel.gap = channel.in.received();
   channel.gap_reported_at = now;
-  owe_receipt(peer);
+  if (!overtakes) owe_receipt(peer);
 }
 
 void Links::acknowledge(Peer& peer, Lane lane, Offset received) {
@@ -368,9 +395,11 @@ void Links::send_receipt(Peer& peer) {
 
 void Links::on_map(const MapChange& change) {
   if (!change.members.empty()) greeter_.on_members_changed(clock_.now());
+  crowding_.set_members(map_.members.size());
   for (NodeId id : change.members) {
     if (map_.find(id) == nullptr) {
       paths_.forget(id);
+      round_trips_.forget(id);
       peers_.remove(id);
     } else if (Peer* found = peers_.find(id)) {
       for (Lane lane : kLanes) peers_.mark_dirty(*found, lane);  // its address may be news
@@ -379,8 +408,8 @@ void Links::on_map(const MapChange& change) {
 }
 
 Time Links::next_deadline() const {
-  return std::min(
-      {paths_.next_check(), peers_.next_alarm(), first_time(gathering_), aggregation_.next_bundle(), greeter_.next_turn()});
+  return std::min({paths_.next_check(), peers_.next_alarm(), first_time(gathering_),
+                   aggregation_.next_bundle(), greeter_.next_turn()});
 }
 
 void Links::tick() {
@@ -398,7 +427,7 @@ void Links::on_alarm(Peer& peer, Time now) {
   for (Lane lane : kLanes) {
     Channel& channel = peer.channels[index(lane)];
     if (channel.flight.time_out() <= now) {
-      if (lane == Lane::Calls) peer.shun_aggregator(now);
+      if (lane == Lane::Calls) peer.shun_detours(now);
       send_again(peer, lane, channel.flight.on_time_out(now));
       path_probes_.expect_reply(peer, now);
     }

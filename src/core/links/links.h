@@ -5,10 +5,12 @@
 #include <vector>
 
 #include "links/aggregation.h"
+#include "links/fan_out.h"
 #include "links/greeter.h"
 #include "links/path_probes.h"
 #include "links/paths.h"
 #include "links/peers.h"
+#include "links/round_trips.h"
 
 namespace keyspan::links {
 
@@ -64,8 +66,9 @@ class Links final : public NetworkListener {
   void on_met(Peer& peer, const Ping& ping);
   void on_ping(const Address& from, const Ping& ping);
   void on_data_packet(DataPacket data_packet);
+  void pass_on(DataPacket data_packet);
   bool accept(Peer& peer, Lane lane, Offset received, Piece piece, Offset report_above);
-  void note_gap(Peer& peer, Channel& channel);
+  void note_gap(Peer& peer, Channel& channel, const Piece& piece, bool overtakes);
   void acknowledge(Peer& peer, Lane lane, Offset received);
   void on_report(Peer& peer, Lane lane, Span missing);
   void open_connection(Peer& peer, Lane lane);
@@ -84,12 +87,13 @@ class Links final : public NetworkListener {
   Paths paths_;
   PathProbes path_probes_{self_, map_, clock_, peers_, paths_, random_};
   Aggregation aggregation_{self_, map_, clock_, peers_};
+  FanOut fan_out_{map_, peers_};
   Greeter greeter_{self_, map_, peers_, random_};
   Crowding crowding_;
 
   std::vector<NodeId> owed_receipt_;
   Agenda<std::pair<NodeId, Lane>> gathering_;  // dirty, but waiting for more
-  std::optional<Duration> least_round_trip_;   // to any peer
+  RoundTrips round_trips_;
   Time measured_at_;
 };
 

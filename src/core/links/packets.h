@@ -31,9 +31,16 @@ struct Frame {
   KS_FIELDS(from, to, relay, received, reconnect, piece.offset, piece.bytes)
 };
 
+enum class Route : uint8_t {
+  Direct,  // so far: it may be on its way to an aggregator
+  Aggregated,
+  FannedOut,
+  Returned,  // to its sender, by a node that could not fan it out
+};
+
 // A piece of a stream, in a datagram.
 struct DataPacket {
-  static constexpr size_t kOverhead = 56;          // at most, beside the piece's bytes
+  static constexpr size_t kOverhead = 57;          // at most, beside the piece's bytes
   static constexpr Lane kPadding = Lane::Council;  // no stream's: such a data packet only tests the path
 
   NodeId from = kNoNode;
@@ -41,11 +48,12 @@ struct DataPacket {
   Lane lane = Lane::Calls;
   Offset received = 0;
   bool wants_receipt = false;  // at once
-  bool aggregated = false;
+  bool overtakes = false;      // perhaps, so a gap before it need not be a loss
+  Route route = Route::Direct;
   Advice advice;
   Piece piece;
 
-  KS_FIELDS(from, to, lane, received, wants_receipt, aggregated, advice, piece.offset, piece.bytes)
+  KS_FIELDS(from, to, lane, received, wants_receipt, overtakes, route, advice, piece.offset, piece.bytes)
 };
 
 // One datagram. Only an aggregator's has more than one data packet.

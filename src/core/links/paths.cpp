@@ -87,7 +87,7 @@ bool Paths::check(Peer& peer, Time now) {
   if (now >= peer.knock_at) knock(peer, now);
   if (stalled) {
     ++stalled_;
-    peer.shun_aggregator(now);
+    peer.shun_detours(now);
     probe(peer, now);
   } else {
     peer.unanswered_since = kNever;

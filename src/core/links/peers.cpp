@@ -29,10 +29,11 @@ std::array<Span, kLaneCount> Peer::report() {
   return missing;
 }
 
-void Peer::shun_aggregator(Time now) {
-  if (std::exchange(aggregator, kNoNode) == kNoNode) return;
-  KS_PROBE("links: an aggregator was shunned");
-  aggregator_shunned_until = now + kShunFor;
+void Peer::shun_detours(Time now) {
+  if (std::exchange(aggregator, kNoNode) == kNoNode && !fanned_out_at) return;
+  KS_PROBE("links: a detour was shunned");
+  fanned_out_at.reset();
+  direct_until = now + kShunFor;
 }
 
 // The more nodes, the rarer the traffic between any two, and the longer a receipt must wait for a piece to

@@ -65,6 +65,10 @@ struct Peer {
         channels, [](const Channel& each) { return !each.out.all_acknowledged() && each.patience > 0s; });
   }
 
+  bool has_direct_path() const {
+    return met && relay == kNoNode && unanswered_since == kNever && pad_at == kNever;
+  }
+
   static constexpr Duration kPadEvery = 60s;
 
   NodeId id = kNoNode;
@@ -74,12 +78,14 @@ struct Peer {
   bool owed_receipt = false;
   bool watched = false;
   std::optional<Time> data_packet_sent_at;  // the last, by the direct path
+  std::optional<Time> fanned_out_at;
+  bool busy = false;  // as it advises
   Crowding::Share share;
   NodeId aggregator = kNoNode;  // as it advises
   Time aggregator_until;
   std::array<Channel, kLaneCount> channels;
-  Time aggregator_shunned_until;
-  Bundle bundle;  // of other nodes' data packets for it
+  Time direct_until;  // its data packets neither go through an aggregator nor fan out
+  Bundle bundle;      // of other nodes' data packets for it
   size_t bundled = 0;
   Time bundle_until;
   std::optional<Address> address;  // once a frame was sent there
@@ -96,7 +102,7 @@ struct Peer {
   Time knock_at = kNever;          // while it is relayed for that reason: when to try a direct connection
 
   std::array<Span, kLaneCount> report();
-  void shun_aggregator(Time now);
+  void shun_detours(Time now);
 };
 
 // What the parts of Links share: each peer's state, where it is, and when it next needs attention.
