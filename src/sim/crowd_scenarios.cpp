@@ -1,8 +1,8 @@
 // A crowd at one object must not keep itself going: once its cause has passed, the backlog has to shrink.
 
-#include "sim/calls.h"
-#include "sim/faults.h"
 #include "sim/runs.h"
+#include "sim/stage.h"
+#include "sysv/address.h"
 
 namespace keyspan::sim {
 namespace {
@@ -93,8 +93,39 @@ void full_queue_recovers(Simulation& sim) {
   crowd.run(12'000, [&](Process& process) { return send_and_receive(sim, process, queue); });
 }
 
+// Whichever member of its chain is slow. Once on quick machines, it stays there.
+void hot_shard_leaves_a_slow_machine(Simulation& sim) {
+  constexpr int kCallers = 12;
+  Stage s(sim, {.machines = kCallers,
+                .settings = {.object_shards = 64, .page_shards = 1},
+                .weather = {.delay = 800us, .jitter = 400us}});
+  const int32_t set = s.make_set(s.spawn(0), 1);
+  const auto placement = [&] {
+    return s.cluster.map().shards[sysv::shard_of_id(s.cluster.map().settings, set)];
+  };
+  for (int i = 0; i < 2 * kCallers; ++i) {
+    s.spawn(i % kCallers).run([&](Process& process) -> Task {
+      for (;;) s.expect((co_await process.call(get_value(set, 0))).value == 1);
+    });
+  }
+  sim.run_for(3s);
+  const Placement before = placement();
+  sim.run_for(2s);
+  s.expect(placement() == before);
+
+  const NodeId slow = sim.random().percent(50) ? before.chain.front() : before.chain.back();
+  s.cluster.fabric().set_lag(s.cluster.audit().agent(slow).machine(), 1250us);
+  s.await([&] { return std::ranges::count(placement().chain, slow) == 0; });
+  const Placement after = placement();
+  sim.run_for(3s);
+  s.expect(placement() == after);
+}
+
 }  // namespace
 
-std::vector<Scenario> crowd_scenarios() { return {{"full-queue-recovers", full_queue_recovers}}; }
+std::vector<Scenario> crowd_scenarios() {
+  return {{"full-queue-recovers", full_queue_recovers},
+          {"hot-shard-leaves-a-slow-machine", hot_shard_leaves_a_slow_machine}};
+}
 
 }  // namespace keyspan::sim

@@ -62,7 +62,9 @@ bool Fabric::reaches(int from, int to, std::optional<Topic> datagram) const {
   return from == to || (ports_[to].powered && std::ranges::none_of(barriers_, blocks));
 }
 
-Duration Fabric::flight() { return weather_.delay + sim_.random().between(0ns, weather_.jitter); }
+Duration Fabric::flight(int from, int to) {
+  return weather_.delay + ports_[from].lag + ports_[to].lag + sim_.random().between(0ns, weather_.jitter);
+}
 
 Instant Fabric::departure(int from, int to) {
   const Instant now = sim_.now();
@@ -103,7 +105,7 @@ void Fabric::send(int from, int to, Lane lane, Bytes frame) {
   const Instant departs = departure(from, to);
   if (!pipe) {
     // TCP and then TLS take a round trip each.
-    const Instant opened = departs + (departure(to, from) - sim_.now()) + 4 * flight();
+    const Instant opened = departs + (departure(to, from) - sim_.now()) + 4 * flight(from, to);
     pipe = std::make_shared<Pipe>(Pipe{from, to, lane, opened});
     shake_hands(from);
   }
@@ -112,7 +114,7 @@ void Fabric::send(int from, int to, Lane lane, Bytes frame) {
   busy_until =
       std::max(busy_until, sim_.now()) + Duration(1s) * std::ssize(frame) / weather_.bytes_per_second;
   const Instant leaves = std::max({busy_until, pipe->opened, departs});
-  pipe->frames.push_back({leaves, leaves + flight(), std::move(frame)});
+  pipe->frames.push_back({leaves, leaves + flight(from, to), std::move(frame)});
   if (pipe->frames.size() == 1) sim_.at(pipe->frames.front().arrives, [this, pipe] { pump(pipe); });
 }
 
@@ -164,7 +166,7 @@ void Fabric::close(int from, int to, Lane lane, bool tell) {
   if (!pipe) return;
   pipe.mapped()->closed = sim_.now() - sim_.random().between(0ns, weather_.delay);
   if (!tell || port.agent == nullptr) return;
-  sim_.after(flight(), [agent = port.agent, to, lane] {
+  sim_.after(flight(from, to), [agent = port.agent, to, lane] {
     agent->receive(
         [to, lane](NetworkListener& listener) { listener.on_connection_lost(address_of(to), lane); });
   });
@@ -180,7 +182,7 @@ void Fabric::send_datagram(int from, int to, Topic topic, const Bytes& datagram)
   const auto is_odd = [&] { return random.below(1000) < weather_.datagram_loss; };
   const Instant departs = departure(from, to);
   for (int copies = is_odd() ? 2 : 1; copies > 0; --copies) {
-    sim_.at(arrival(from, to, departs + (is_odd() ? random.spread(1ms, 8s) : flight())), [=, this] {
+    sim_.at(arrival(from, to, departs + (is_odd() ? random.spread(1ms, 8s) : flight(from, to))), [=, this] {
       Endpoint* agent = ports_[to].agent;
       if (agent == nullptr || !agent->has_room_for_datagram()) return;
       count(to, datagram);

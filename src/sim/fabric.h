@@ -78,6 +78,9 @@ class Fabric {
   void heal(Cut cut) { barriers_.erase(cut); }
   void reset_connections(int machine);
 
+  // Adds to the time of each packet to or from the machine.
+  void set_lag(int machine, Duration lag) { ports_[machine].lag = lag; }
+
   void send(int from, int to, Lane lane, Bytes frame);
   void disconnect(int from, int to, Lane lane);
   void send_datagram(int from, int to, Topic topic, const Bytes& datagram);
@@ -109,6 +112,7 @@ class Fabric {
   struct Port {
     Endpoint* agent = nullptr;
     bool powered = false;
+    Duration lag{};
     absl::btree_map<std::pair<int, Lane>, PipeRef> pipes;
     std::array<Instant, kLaneCount> busy_until{};
     Traffic traffic;
@@ -122,7 +126,7 @@ class Fabric {
 
   Instant departure(int from, int to);
   bool reaches(int from, int to, std::optional<Topic> datagram = {}) const;
-  Duration flight();
+  Duration flight(int from, int to);
   Instant arrival(int from, int to, Instant earliest);
   void count(int machine, const Bytes& bytes);
   void shake_hands(int machine);

@@ -407,6 +407,12 @@ void Links::on_map(const MapChange& change) {
   }
 }
 
+bool Links::is_busy(NodeId id) {
+  if (id == self_) return crowding_.advice(self_, {}, clock_.now()).busy;
+  const Peer* peer = peers_.find(id);
+  return peer != nullptr && peer->busy;
+}
+
 Time Links::next_deadline() const {
   return std::min({paths_.next_check(), peers_.next_alarm(), first_time(gathering_),
                    aggregation_.next_bundle(), greeter_.next_turn()});

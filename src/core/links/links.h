@@ -52,6 +52,11 @@ class Links final : public NetworkListener {
   // Other nodes' data packets that this one has passed on as an aggregator.
   uint64_t data_packets_aggregated() const { return aggregation_.data_packets_bundled(); }
 
+  const RoundTrips& round_trips() const { return round_trips_; }
+
+  // Whether this node or a peer has about as many packets as it can take.
+  bool is_busy(NodeId id);
+
  private:
   bool is_small(const Channel& channel, Lane lane) const;
   bool gather(Peer& peer, Lane lane, Time now);

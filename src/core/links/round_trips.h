@@ -10,32 +10,34 @@
 
 namespace keyspan::links {
 
-// The network's round trip when nobody is busy: that of the nearest peers, but for the few that may share
-// this node's host or rack.
+// What pings have shown of the network. Only the least of several times counts, since any one may have
+// waited for a busy node.
 class RoundTrips {
  public:
-  void add(NodeId peer, Duration time) {
-    if (const auto known = least_.find(peer); known != least_.end() && known->second <= time) return;
-    forget(peer);
-    sorted_.insert(least_[peer] = time);
-    usual_ = *std::next(sorted_.begin(), std::ssize(sorted_) / kPeersPerNeighbour);
-  }
+  void add(NodeId peer, Duration time);
+  void forget(NodeId peer);
 
-  void forget(NodeId peer) {
-    if (const auto known = least_.extract(peer)) sorted_.erase(sorted_.find(known.mapped()));
-  }
-
+  // That of the nearest peers, but for the few that may share this node's host or rack.
   std::optional<Duration> usual() const { return usual_; }
 
   // Only then may data packets take a detour to relieve a crowded node.
   bool is_slow() const { return usual_ >= kSlow; }
 
+  // By the last few dozen pings.
+  std::optional<Duration> recent(NodeId peer) const;
+
  private:
-  static constexpr int kPeersPerNeighbour = 16;
   static constexpr Duration kSlow = 500us;
 
-  absl::flat_hash_map<NodeId, Duration> least_;
-  absl::btree_multiset<Duration> sorted_;
+  struct Least {
+    Duration ever = Duration::max();
+    Duration last_batch = Duration::max();
+    Duration this_batch = Duration::max();
+    uint64_t count = 0;
+  };
+
+  absl::flat_hash_map<NodeId, Least> peers_;
+  absl::btree_multiset<Duration> sorted_;  // each peer's least ever
   std::optional<Duration> usual_;
 };
 

@@ -42,6 +42,11 @@ Node::Node(const Options& options, const Clock& clock, Network& network, council
       cache_(options.settings, clock, memory, options.cache) {
   shards_.admission().on_refusal = std::bind_front(&council::Participant::refuse_copy, &council_);
   shards_.steering().on_wish = std::bind_front(&council::Participant::ask_for_head, &council_);
+  shards_.steering().round_trip = [this](NodeId peer) {
+    const links::RoundTrips& times = links_.round_trips();
+    return times.is_slow() ? times.recent(peer) : std::nullopt;
+  };
+  shards_.steering().is_busy = std::bind_front(&links::Links::is_busy, &links_);
   shards_.page_steering().on_wish = shards_.steering().on_wish;
 }
 

@@ -186,13 +186,14 @@ struct Pressure {
   KS_FIELDS(rationing)
 };
 
-// A head to the node that makes much of its shard's calls: see Steering.
+// A head to a node that might head its shard better: see Steering.
 struct Invitation {
   ShardId shard = 0;
   Epoch epoch = 0;
   int64_t score = 0;
+  std::optional<Duration> lap;  // the chain's, if the node is only one of a crowd
 
-  KS_FIELDS(shard, epoch, score)
+  KS_FIELDS(shard, epoch, score, lap)
 };
 
 using Message = std::variant<Submit, Forward, Delivery, Copy, Copied, Hurry, Preview, RoomWanted, RoomGranted,

@@ -22,6 +22,12 @@ constexpr int64_t kUnanswered = -1;
 constexpr int64_t kWoken = 2 * kAnswered;
 constexpr int kWakesInARow = 4;
 
+// A slow chain holds up a whole job from about 2,000 calls a second.
+constexpr int64_t kCrowdedScore = 800 * kAnswered;
+constexpr int kCrowdedWindows = 4;
+// Less may be chance, or a wait for a processor.
+constexpr Duration kLeastGain = 600us;
+
 // By half, and by three standard deviations of chance besides.
 bool outweighs(int64_t score, int64_t other) {
   const int64_t lead = score - other * 3 / 2;
@@ -47,11 +53,28 @@ bool Steering::may_move(ShardId shard) const {
   return !map_.shards[shard].move && size_of_(shard) <= kLargestShard;
 }
 
+// Each call passes into and out of every member, as a round trip between two of them does.
+std::optional<Duration> Steering::lap_of(ShardId shard) const {
+  Duration longest{};
+  for (const NodeId member : map_.shards[shard].chain) {
+    const std::optional<Duration> time = member == self_ ? Duration() : round_trip(member);
+    if (!time) return std::nullopt;
+    longest = std::max(longest, *time);
+  }
+  return longest;
+}
+
+bool Steering::is_much_quicker(ShardId shard, Duration lap) const {
+  const std::optional<Duration> own = lap_of(shard);
+  return own && *own + std::max(*own / 2, kLeastGain) < lap &&
+         std::ranges::none_of(map_.shards[shard].chain, is_busy);
+}
+
 void Steering::count(ShardId shard, NodeId caller, bool answered) {
   if (map_.settings.holds_pages(shard)) return;
   Traffic& seen = traffic(shard);
   const Time now = clock_.now();
-  if (now >= seen.window_end) close_window(shard, now);
+  if (now >= seen.window_end) close_window(shard, caller, now);
   const int64_t score = seen.scores[caller] += answered ? kAnswered : kUnanswered;
   if (caller == self_) seen.own.raise(score, now);
   if (caller != self_ && KS_BAD_LUCK("replication: a head invites any caller") &&
@@ -69,7 +92,7 @@ void Steering::count_wakes(ShardId shard, NodeId caller, size_t woken) {
   if (seen.wakes_in_a_row == kWakesInARow) seen.scores[caller] += kWoken * static_cast<int64_t>(woken);
 }
 
-void Steering::close_window(ShardId shard, Time now) {
+void Steering::close_window(ShardId shard, NodeId last_caller, Time now) {
   Traffic& seen = traffic(shard);
   std::pair<int64_t, NodeId> best{0, kNoNode};
   int64_t total = 0;
@@ -83,6 +106,12 @@ void Steering::close_window(ShardId shard, Time now) {
   if (leads && node == seen.favourite && may_move(shard))
     post_.send(node, Lane::Calls, Invitation{shard, map_.shards[shard].epoch, score});
   seen.favourite = leads ? node : kNoNode;
+  const bool crowded = now < seen.window_end + kWindow && total >= kCrowdedScore && 4 * score < total;
+  seen.crowded_windows = crowded ? std::min(seen.crowded_windows + 1, kCrowdedWindows) : 0;
+  if (seen.crowded_windows == kCrowdedWindows && last_caller != self_ && may_move(shard)) {
+    if (const std::optional<Duration> lap = lap_of(shard))
+      post_.send(last_caller, Lane::Calls, Invitation{shard, map_.shards[shard].epoch, total, lap});
+  }
   seen.total.raise(total, std::min(now, seen.window_end));
   seen.scores.clear();
   seen.window_end = now + kWindow;
@@ -102,16 +131,23 @@ void Steering::on_invitation(const Invitation& invitation) {
     if (!may_move(shard)) continue;
     const Traffic& seen = traffic(shard);
     if (now < seen.promised_until || !outweighs(score, seen.own.at(now))) continue;
+    if (invitation.lap &&
+        !(is_much_quicker(shard, *invitation.lap) && outweighs(score / 4, seen.total.at(now))))
+      continue;
     const std::tuple use(seen.own.at(now), seen.total.at(now), size_of_(shard), shard);
     idlest = std::min(idlest.value_or(use), use);
   }
-  if (!idlest && heads >= kHeadsWithoutExchange) return;
+  if (!idlest && (invitation.lap || heads >= kHeadsWithoutExchange)) return;
   std::optional<ShardId> spare;
   if (idlest) {
     spare = std::get<ShardId>(*idlest);
     traffic(*spare).promised_until = now + kWindow;
   }
-  traffic(wanted).own.raise(score, now);
+  if (invitation.lap) {
+    KS_PROBE("replication: a hot shard leaves a slow chain");
+  } else {
+    traffic(wanted).own.raise(score, now);
+  }
   on_wish(wanted, invitation.epoch, spare);
 }
 

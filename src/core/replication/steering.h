@@ -14,6 +14,9 @@ namespace keyspan::replication {
 //
 // The head counts calls and invites such a node. That one picks a shard that it heads and hardly uses, and
 // asks the council to exchange the two chains. See journal/decisions/moving-heads.md.
+//
+// A shard that a crowd calls goes to quicker machines in the same way. Its head invites one caller after
+// another, until one has a much quicker chain to spare. See journal/decisions/leaving-slow-machines.md.
 class Steering {
  public:
   // Larger ones stay, since calls stall while their shard is copied.
@@ -27,6 +30,10 @@ class Steering {
 
   // This node should head `wanted`, and can give up `spare`, if there is one.
   std::function<void(ShardId wanted, Epoch, std::optional<ShardId> spare)> on_wish = [](auto...) {};
+
+  // From this node to another, if it is known.
+  std::function<std::optional<Duration>(NodeId)> round_trip = [](NodeId) { return std::nullopt; };
+  std::function<bool(NodeId)> is_busy = [](NodeId) { return false; };
 
   // For each command that this node orders.
   void count(ShardId shard, NodeId caller, bool answered);
@@ -52,13 +59,16 @@ class Steering {
     NodeId favourite = kNoNode;                   // of the last one
     NodeId waker = kNoNode;                       // of the last crowd
     int wakes_in_a_row = 0;
+    int crowded_windows = 0;  // in a row
     Peak own;
     Peak total;
     Time promised_until;  // as a spare
   };
 
   Traffic& traffic(ShardId shard);
-  void close_window(ShardId shard, Time now);
+  void close_window(ShardId shard, NodeId last_caller, Time now);
+  std::optional<Duration> lap_of(ShardId shard) const;
+  bool is_much_quicker(ShardId shard, Duration lap) const;
   bool may_move(ShardId shard) const;
 
   const NodeId self_;
