@@ -96,7 +96,7 @@ class Job {
           {{lock, by, SEM_UNDO}, {static_cast<unsigned short>(lock ^ 1), by, SEM_UNDO}}};
       checked(semop(sets_[set], operations.data(), count), "semop");
     };
-    const bool writes = run_.random() % kTurnsPerWrite == 0;
+    const bool writes = run_.random() % kTurnsPerWrite == 0 && !run_.options.no_writes;
     change(-1);
     if (writes) ++pages_[set].writes[lock];
     change(+1);

@@ -29,6 +29,7 @@ struct Options {
   std::vector<key_t> keys;  // Of the sets, then the queues. Empty to use first_key() and those after it.
   bool own_objects = false;
   bool safe_pops = false;
+  bool no_writes = false;
   bool each_process = false;
   std::vector<int> peer_ports;  // Empty for System V.
 };

@@ -60,6 +60,7 @@ SCENARIOS = {
     "full-queue": Scenario("a paced msgsnd, alone and beside 200 senders at a full queue", "full-queue", 202, "kernel"),
     "mix": Scenario("the customer's load, open loop", "mix", 900, "peer", nodes=150),
     "requests": Scenario("the same load, with servers, real locks and page writes", "requests", 900, "kernel", nodes=150),
+    "requests-no-writes": Scenario("the same without its page writes", "requests", 900, "kernel", nodes=150, options=("--no-writes",)),
     "idle": Scenario("an idle agent's cost", "idle", 0, "keyspan", nodes=150),
     "create-race": Scenario("900 exclusive creates of one key", "create-race", 900, "kernel"),
     "open-storm": Scenario("900 processes each open or create 2,300 objects", "open-storm", 900, "kernel"),
