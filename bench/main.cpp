@@ -67,6 +67,7 @@ int run_command(int argc, char** argv) {
                                                      {"handoff", handoff},
                                                      {"mix", customer_mix},
                                                      {"requests", requests_and_locks},
+                                                     {"workers", many_workers},
                                                      {"create-race", create_race},
                                                      {"open-storm", open_storm},
                                                      {"open-existing", open_existing},
@@ -112,6 +113,7 @@ int run_command(int argc, char** argv) {
   add("--gap-us", options.gap_us, 0, 1e6, "For hot and paced: work between accesses or calls; 0 is flat out");
   app.add_flag("--busy", options.busy, "For hot: that work spins, where otherwise it sleeps");
   add("--stay", options.stay, 1, 1e9, "For hot: accesses before a process picks a page anew");
+  add("--workers", options.workers, 1, 4000, "For workers: how many each process forks");
   add("--stride", options.stride, 1, 1 << 20, "For hot: pages from one hot page to the next");
   add("--key", launch.key, 1, 1 << 29, "First key of the meeting queues; change it after a failed run");
   CLI11_PARSE(app, argc, argv);

@@ -25,6 +25,7 @@ struct Options {
   int gap_us = 1000;
   bool busy = false;
   int stay = 1;
+  int workers = 4;
   size_t stride = 1;
   std::vector<key_t> keys;  // Of the sets, then the queues. Empty to use first_key() and those after it.
   bool own_objects = false;
@@ -68,6 +69,9 @@ Figures customer_mix(Run& run);
 
 // requests.cpp
 Figures requests_and_locks(Run& run);
+
+// workers.cpp
+Figures many_workers(Run& run);
 
 // call_floor.cpp
 Figures call_floor(Run& run);
