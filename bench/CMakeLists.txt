@@ -4,6 +4,8 @@ keyspan_library(bench absl::random_random cereal::cereal fmt::fmt nlohmann_json:
 target_include_directories(ks_bench PUBLIC ${PROJECT_SOURCE_DIR})
 add_executable(sysv-bench main.cpp)
 target_link_libraries(sysv-bench PRIVATE ks_bench CLI11::CLI11)
+add_executable(held-floor held_floor/main.cpp)
+target_link_libraries(held-floor PRIVATE ks_bench ks_fuse ks_transport CLI11::CLI11)
 
 add_library(static_calls OBJECT static_calls.c)
 target_compile_definitions(static_calls PRIVATE _GNU_SOURCE)

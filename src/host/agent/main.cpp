@@ -1,7 +1,6 @@
 // keyspand: the agent of one node.
 
 #include <fcntl.h>
-#include <linux/sched.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
@@ -87,14 +86,6 @@ void raise_descriptor_limit() {
   const os::Fd last(fcntl(any.get(), F_DUPFD_CLOEXEC, std::min(limit.rlim_cur, kTableSize) - 1));
 }
 
-// Programs wait for the agent, so when it wakes it should take a core from them at once. A short slice makes
-// the scheduler do that, and the weight keeps a fair share for it among many busy programs. Its
-// threads and children inherit neither.
-void raise_priority() {
-  const os::Scheduling scheduling{.flags = SCHED_FLAG_RESET_ON_FORK, .nice = -15, .slice = 200'000};
-  os::must(scheduling.apply(), "cannot raise the agent's priority");
-}
-
 int serve(const Config& config, bool is_installed) {
   std::vector<ListedName> names;
   node::Options options = node_options(config, &names);
@@ -104,7 +95,7 @@ int serve(const Config& config, bool is_installed) {
   }
   warden::check_machine();
   raise_descriptor_limit();
-  raise_priority();
+  os::must(os::Scheduling::of_agent().apply(), "cannot raise the agent's priority");
   std::signal(SIGPIPE, SIG_IGN);
   const os::Fd signals = stop_signals();
   const os::Fd lock = claim_run_dir(config.run_dir);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <linux/sched.h>
 #include <sched.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -15,6 +16,11 @@ struct Scheduling {
     syscall(SYS_sched_getattr, 0, &scheduling, sizeof(scheduling), 0);
     return scheduling;
   }
+
+  // Programs wait for the agent, so when it wakes it should take a core from them at once. A short slice
+  // makes the scheduler do that, and the weight keeps a fair share for it among many busy programs. Its
+  // threads and children inherit neither.
+  static Scheduling of_agent() { return {.flags = SCHED_FLAG_RESET_ON_FORK, .nice = -15, .slice = 200'000}; }
 
   // Returns -1 and sets errno if it is refused.
   long apply() const { return syscall(SYS_sched_setattr, 0, this, 0); }
