@@ -49,18 +49,18 @@ class KernelSurveyor final : public Surveyor {
 
 }  // namespace
 
-Space::Space(AddressSpaceId id, Userfault userfault, uint64_t door)
-    : userfault_(std::move(userfault)), door_(door) {
+Space::Space(AddressSpaceId id, Userfault userfault, uint64_t door, WriterIndex& writers)
+    : userfault_(std::move(userfault)), door_(door), writable_(writers, this) {
   token_.space = static_cast<uint64_t>(id);
   KS_CHECK(getrandom(&token_.secret, sizeof(token_.secret), 0) == sizeof(token_.secret));
 }
 
 std::unique_ptr<Space> Space::fork(AddressSpaceId id, Userfault userfault) const {
-  auto child = std::make_unique<Space>(id, std::move(userfault), door_);
+  auto child = std::make_unique<Space>(id, std::move(userfault), door_, writable_.index());
   child->layout_ = layout_;
   child->survey();  // before counting, so that MADV_DONTFORK ranges never show
   child->layout_ = child->layout_.fork();
-  child->writable_ = writable_;
+  child->writable_.inherit(writable_);
   child->poisoned_ = poisoned_;
   child->awaits_parent_ = true;
   return child;
@@ -131,7 +131,7 @@ void Space::answer(uint64_t door_page) {
 
 Space::Grant Space::prepare(const Mapping& mapping, PageIndex page, PageRange range, Access access) {
   const bool writable = access == Access::Write && !mapping.is_private();
-  if (writable) writable_[mapping.segment].insert(range);
+  if (writable) writable_.insert(mapping.segment, range);
   return {.start = mapping.address_of(range.first),
           .address = mapping.address_of(std::max(page, range.first)),
           .end = mapping.address_of(range.end()),
@@ -205,9 +205,7 @@ void Space::note_mapping(pages::SegmentId segment, PageRange range) {
 }
 
 PageRange Space::protect(pages::SegmentId segment, PageRange range) {
-  const auto writable = writable_.find(segment);
-  if (writable == writable_.end()) return {};
-  range = writable->second.erase(range);
+  range = writable_.erase(segment, range);
   if (range.count == 0) return {};
   bool refused = !is_settled();
   layout_.for_each(segment, [&](const Mapping& mapping) {
@@ -217,13 +215,12 @@ PageRange Space::protect(pages::SegmentId segment, PageRange range) {
     refused |= error != 0 && error != ESRCH;
   });
   if (!refused) return {};
-  writable->second.insert(range);
+  writable_.insert(segment, range);
   return range;
 }
 
 void Space::on_dropped(pages::SegmentId segment, PageRange range) {
-  if (const auto writable = writable_.find(segment); writable != writable_.end())
-    writable->second.erase(range);
+  writable_.erase(segment, range);
 }
 
 bool Space::poison(const Mapping& mapping, PageIndex page) {
@@ -271,7 +268,7 @@ std::vector<Move> Space::settle() {
   const std::vector<Move> moves = layout_.follow(shifts);
   if (!shifts.empty()) survey_.reset();
   if (!moves.empty()) want_survey();  // besides, no event gives the new length
-  absl::erase_if(writable_, [&](const auto& entry) { return !layout_.maps(entry.first); });
+  writable_.erase_segments([&](pages::SegmentId segment) { return !layout_.maps(segment); });
   for (const Shift& shift : shifts) {
     move_poison(shift);
     userfault_.wake(shift.start, shift.end - shift.start);  // threads that waited for a page may get SIGSEGV

@@ -1,12 +1,11 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <memory>
 #include <span>
 
 #include "abi/pager_protocol.h"
 #include "pager/address_spaces/memory_map.h"
+#include "pager/address_spaces/writable_pages.h"
 #include "pager/faults/userfault.h"
 #include "pager/range_set.h"
 
@@ -30,7 +29,7 @@ struct Trap {
 // layout is old, and it refuses every request, as the kernel does.
 class Space {
  public:
-  Space(AddressSpaceId id, Userfault userfault, uint64_t door);
+  Space(AddressSpaceId id, Userfault userfault, uint64_t door, WriterIndex& writers);
 
   // The child that a fork event announces. It is unsettled until it has been told set_parent_settled().
   std::unique_ptr<Space> fork(AddressSpaceId id, Userfault userfault) const;
@@ -39,6 +38,7 @@ class Space {
   const Token& token() const { return token_; }
   Userfault& userfault() { return userfault_; }
   MemoryMap& layout() { return layout_; }
+  uint64_t memory() const { return memory_; }  // as in SpaceState
 
   // False after exec or exit, sooner than any other process can see either.
   bool alive();
@@ -152,6 +152,7 @@ class Space {
 
   Token token_{};
   Userfault userfault_;
+  uint64_t memory_ = userfault_.state().memory;
   uint64_t door_;
   MemoryMap layout_;
   std::vector<Shift> shifts_;
@@ -163,8 +164,8 @@ class Space {
   std::vector<Mapping> runs_;  // for the door, as of runs_version_
   Mapping unused_view_;        // the same
   uint64_t runs_version_ = 0;
-  absl::flat_hash_map<pages::SegmentId, RangeSet> writable_;  // at least every page that can be written
-  RangeSet poisoned_;                                         // by address / kPageSize
+  WritablePages writable_;
+  RangeSet poisoned_;  // by address / kPageSize
   uint64_t next_poisoned_ = 0;
 };
 

@@ -51,7 +51,7 @@ int Spaces::add(const programs::Identity& who, Userfault userfault, uint64_t doo
   const Maker maker{who.subject.credentials.uid, who.process};
   if (!has_room(maker)) return ENOMEM;
   if (const int error = userfault.activate()) return error;
-  auto space = std::make_unique<Space>(next_id(), std::move(userfault), door);
+  auto space = std::make_unique<Space>(next_id(), std::move(userfault), door, writers_);
   const int error = space->guard_door();
   if (error == 0 || error == EAGAIN) bind(insert(std::move(space), {}, maker), who);
   return error;
@@ -464,8 +464,15 @@ void Spaces::on_exit(programs::ProcessId process) {
 
 void Spaces::on_notice() {
   settle_all();
+  look_at_unwatched();
+}
+
+void Spaces::look_at_unwatched() {
   if (unwatched_.empty()) return;
-  for (AddressSpaceId id : std::vector(unwatched_.begin(), unwatched_.end())) remove_if_dead(id);
+  for (const AddressSpaceId id : std::vector(unwatched_.begin(), unwatched_.end())) {
+    remove_if_dead(id);
+    if (find(id) != nullptr && wiring_.server->is_enrolled(owner(id).process)) unwatched_.erase(id);
+  }
 }
 
 // The kernel reports no split or merge, and the call that made one need not have passed the shim.
@@ -521,10 +528,10 @@ Time Spaces::next_deadline() const {
 }
 
 void Spaces::sweep() {
-  for (AddressSpaceId id : ids()) remove_if_dead(id);
+  look_at_unwatched();
+  for (const AddressSpaceId id : rounds_.next(entries_)) remove_if_dead(id);
   const Time end = wiring_.now() + kLongestTurn;
   for (auto& [id, entry] : entries_) {
-    if (wiring_.server->is_enrolled(entry.owner.process)) unwatched_.erase(id);
     if (!entry.watch) listen(entry);
     if (std::exchange(entry.muted, false)) entry.watch->set_events(EPOLLIN);
     if (wiring_.now() < end) entry.space->resume_survey();

@@ -8,6 +8,7 @@
 #include <array>
 #include <functional>
 
+#include "pager/rounds.h"
 #include "pager/storage/segments.h"
 
 namespace keyspan::pager {
@@ -49,6 +50,7 @@ class Spaces final : public programs::ProcessObserver {
   sysv::KeySpaceId key_space(AddressSpaceId id) const { return entries_.at(id).key_space; }
   std::vector<AddressSpaceId> ids() const;
   bool empty() const { return entries_.empty(); }
+  const WriterIndex& writers() const { return writers_; }
 
   // The agent's id for a thread of the node's programs, or 0.
   pid_t host_thread(uint32_t thread) const;
@@ -138,6 +140,7 @@ class Spaces final : public programs::ProcessObserver {
   void answer_when_settled(AddressSpaceId id, Bell bell);
   void publish(Entry& entry, Ending ended = Ending::None);
   void remove_if_dead(AddressSpaceId id, Ending how = Ending::Seen);
+  void look_at_unwatched();
   void leave(programs::ProcessId process, Ending how);
   void detach_all(Entry& entry, Ending how);
   void save_for_exits();
@@ -154,7 +157,9 @@ class Spaces final : public programs::ProcessObserver {
   std::vector<programs::ExitHold> saved_;
   absl::flat_hash_map<programs::ProcessId, Leaver> leavers_;
   absl::flat_hash_map<programs::ProcessId, EarlyLeaver> early_leavers_;
+  WriterIndex writers_;
   absl::node_hash_map<AddressSpaceId, Entry> entries_;
+  Rounds<AddressSpaceId> rounds_;
   absl::flat_hash_map<programs::ProcessId, AddressSpaceId> by_process_;
   absl::flat_hash_set<programs::ProcessId> owners_;  // processes whose writes may be unsaved
   absl::flat_hash_map<uint32_t, size_t> per_user_;
@@ -164,5 +169,4 @@ class Spaces final : public programs::ProcessObserver {
   absl::flat_hash_set<AddressSpaceId> unwatched_;  // the server would not report their ends in time
 };
 
-// The agent's limit on open descriptors.
 }  // namespace keyspan::pager

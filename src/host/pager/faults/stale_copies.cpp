@@ -41,12 +41,6 @@ struct PagemapScan {
   uint64_t reported = kIsPresent;
 };
 
-bool has_private_mapping(Space& space, pages::SegmentId segment) {
-  bool found = false;
-  space.layout().for_each(segment, [&](const Mapping& mapping) { found |= mapping.is_private(); });
-  return found;
-}
-
 // A run of these pages of the extent, of which the process has a copy.
 std::optional<Mapping> find_copy(const os::Fd& pagemap, const Mapping& mapping, pages::PageIndex extent_first,
                                  const pages::PageSet& pages) {
@@ -73,8 +67,7 @@ bool has_private_page(const os::Fd& pagemap, uint64_t start, uint64_t end) {
 }
 
 bool StaleCopies::has_readers(pages::SegmentId segment) const {
-  return std::ranges::any_of(segments_.users(segment),
-                             [&](Space* space) { return has_private_mapping(*space, segment); });
+  return !segments_.private_users(segment).empty();
 }
 
 StaleCopies::Ticket StaleCopies::before_writing(pages::SegmentId segment,
@@ -161,9 +154,7 @@ void StaleCopies::take_batch(Search& search) {
          search.left.begin()->first.first == segment) {
     search.batch.insert(search.left.extract(search.left.begin()));
   }
-  for (Space* space : segments_.users(segment)) {
-    if (has_private_mapping(*space, segment)) search.readers.push_back(space->id());
-  }
+  for (const Space* space : segments_.private_users(segment)) search.readers.push_back(space->id());
 }
 
 void StaleCopies::on_punched(pages::SegmentId segment, pages::PageIndex first,

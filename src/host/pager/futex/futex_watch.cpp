@@ -16,6 +16,8 @@ constexpr Duration kSlice = 100us;  // of searching, in one turn of the loop
 
 constexpr Duration kFutexMemory = 5s;  // how long a sleeper counts as a sign of more
 
+constexpr Duration kResidentsPeriod = 1s;  // so that a reused pid is seen to be new
+
 constexpr Duration kFirstPatience = 50us;
 constexpr Duration kLongestPatience = 10ms;
 
@@ -119,9 +121,14 @@ absl::InlinedVector<FutexWatch::Place, 2> FutexWatch::places_of(Space& space, pi
   const uint64_t address = activity.arguments[0];
   if (const auto stray = strays_.find(thread); stray != strays_.end() && stray->second.address == address)
     places.push_back(stray->second.place);
-  if (const Mapping* mapping = space.layout().find(address))
-    places.push_back({mapping->segment, mapping->page_at(address) * kPageSize + address % kPageSize});
+  if (const std::optional<Place> place = place_at(space, address)) places.push_back(*place);
   return places;
+}
+
+std::optional<FutexWatch::Place> FutexWatch::place_at(Space& space, uint64_t address) {
+  const Mapping* mapping = space.layout().find(address);
+  if (mapping == nullptr) return std::nullopt;
+  return Place{mapping->segment, mapping->page_at(address) * kPageSize + address % kPageSize};
 }
 
 void FutexWatch::on_shift(Space& space) {
@@ -177,8 +184,8 @@ bool FutexWatch::poll() {
     searching_ = true;
     dropped_ = false;
     spaces_left_ = spaces_.ids();
-    residents_.refresh();
-    cost_ = std::min(wiring_.now() - now, 2 * kSlice);
+    cost_ = {};
+    if (now >= residents_due_) refresh_residents();
   }
   if (searching_) search_some();
   return true;
@@ -198,8 +205,7 @@ void FutexWatch::search_some() {
       examine(id, thread);
       continue;
     }
-    const AddressSpaceId id = spaces_left_.back();
-    for (const pid_t thread : residents_.threads_in(id)) threads_left_.emplace_back(id, thread);
+    examine(spaces_left_.back());
     spaces_left_.pop_back();
   }
   // If the agent was preempted meanwhile, that is no cost of the search.
@@ -207,18 +213,44 @@ void FutexWatch::search_some() {
   if (threads_left_.empty() && spaces_left_.empty()) finish_search();
 }
 
+void FutexWatch::refresh_residents() {
+  if (std::exchange(residents_search_, search_) == search_) return;
+  residents_.refresh();
+  residents_due_ = wiring_.now() + kResidentsPeriod;
+}
+
+// Where the probe has no answer, or strays must be told from other threads, each thread is read in /proc.
+void FutexWatch::examine(AddressSpaceId id) {
+  Space* space = spaces_.find(id);
+  if (space == nullptr) return;
+  const bool is_plain = strays_.empty() && spaces_.owner(id).process != 0;
+  if (const auto sleepers = is_plain ? probe_.sleepers_in(space->memory()) : std::nullopt) {
+    for (const FutexSleeper& sleeper : *sleepers) {
+      space = spaces_.find(id);  // the cache may have noticed its end
+      if (const auto place = space != nullptr ? place_at(*space, sleeper.address) : std::nullopt)
+        note_sleeper(*place, sleeper.expected);
+    }
+    return;
+  }
+  refresh_residents();
+  for (const pid_t thread : residents_.threads_in(id)) threads_left_.emplace_back(id, thread);
+}
+
 void FutexWatch::examine(AddressSpaceId id, pid_t thread) {
   Space* space = spaces_.find(id);
   if (space == nullptr) return;
   const Activity activity = activity_of(*space, thread);
-  for (const auto& [segment, offset] : places_of(*space, thread, activity)) {
-    last_found_ = wiring_.now();
-    report_sleeper({segment, offset});
-    const PageKey key{segment, offset / kPageSize};
-    Page& page = pages_[key];
-    const bool is_new = page.words.insert_or_assign({offset, activity.arguments[2]}, search_).second;
-    if ((is_new || !wiring_.cache->right(segment, key.second)) && start_fetching(segment, page)) fetch(key);
-  }
+  for (const Place& place : places_of(*space, thread, activity)) note_sleeper(place, activity.arguments[2]);
+}
+
+void FutexWatch::note_sleeper(const Place& place, uint32_t expected) {
+  last_found_ = wiring_.now();
+  report_sleeper(place);
+  const auto [segment, offset] = place;
+  const PageKey key{segment, offset / kPageSize};
+  Page& page = pages_[key];
+  const bool is_new = page.words.insert_or_assign({offset, expected}, search_).second;
+  if ((is_new || !wiring_.cache->right(segment, key.second)) && start_fetching(segment, page)) fetch(key);
 }
 
 void FutexWatch::finish_search() {

@@ -11,6 +11,7 @@
 #include "pager/address_spaces/residents.h"
 #include "pager/address_spaces/threads.h"
 #include "pager/futex/lock_turns.h"
+#include "pager/futex/sleepers.h"
 
 namespace keyspan::pager {
 
@@ -22,7 +23,7 @@ namespace keyspan::pager {
 // wakes them when the word is no longer what they expect. Idle sleepers on many nodes share the page, and
 // move nothing.
 //
-// A search can miss a sleeper, since /proc skips a thread when an older one ends. So it is repeated, ever
+// A search can miss a sleeper, since it may skip a thread when an older one ends. So it is repeated, ever
 // more rarely, for as long as any address space is guarded.
 class FutexWatch {
  public:
@@ -78,9 +79,13 @@ class FutexWatch {
   };
 
   absl::InlinedVector<Place, 2> places_of(Space& space, pid_t thread, const Activity& activity) const;
+  static std::optional<Place> place_at(Space& space, uint64_t address);
   bool is_asleep(pid_t thread, const Stray& stray);
   void search_some();
+  void examine(AddressSpaceId id);
   void examine(AddressSpaceId id, pid_t thread);
+  void note_sleeper(const Place& place, uint32_t expected);
+  void refresh_residents();
   void finish_search();
   bool start_fetching(pages::SegmentId segment, Page& page);
   void fetch(const PageKey& key);
@@ -91,7 +96,10 @@ class FutexWatch {
   Wiring& wiring_;
   Segments& segments_;
   Spaces& spaces_;
+  SleeperProbe probe_;
   Residents residents_;
+  Time residents_due_;
+  uint64_t residents_search_ = 0;  // the last that refreshed them
   absl::btree_map<PageKey, Page> pages_;
   absl::btree_multimap<Time, PageKey> fetches_;
   absl::flat_hash_map<pid_t, Stray> strays_;

@@ -13,7 +13,8 @@ struct SearchPace {
     constexpr int kRestWithout = 100;
     constexpr Duration kLongestRest = 50ms;  // a first sleeper's wake-up is this late
     constexpr Duration kLongestRetry = 1s;
-    const Duration thrifty = cost * (has_futexes ? kRestWithFutexes : kRestWithout);
+    constexpr Duration kWakeUp = 50us;  // of the agent, which no search can time
+    const Duration thrifty = std::max(cost, kWakeUp) * (has_futexes ? kRestWithFutexes : kRestWithout);
     rest = std::max(std::min(thrifty, kLongestRest), cost * kRestWithFutexes);
     longest_retry = std::max(thrifty, kLongestRetry);
   }

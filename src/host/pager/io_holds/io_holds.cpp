@@ -104,8 +104,9 @@ pages::Busy IoHolds::secure(const Leaving& leaving) {
 PageSet IoHolds::protect(const Leaving& leaving, const PageSet& pages) {
   const SegmentId segment = leaving.segment;
   PageSet refused;
+  const auto writers = spaces_.writers().near(segment, leaving.first);
   pages.for_each_run([&](unsigned first, unsigned end) {
-    for (Space* space : segments_.users(segment)) {
+    for (Space* space : writers) {
       const PageRange range = space->protect(segment, {leaving.first + first, end - first});
       if (range.count != 0)
         refused |= PageSet::span(range.first - leaving.first, range.end() - leaving.first);
@@ -127,7 +128,7 @@ PageSet IoHolds::unmap(const Leaving& leaving, const PageSet& pages) {
   pages.for_each_run([&](unsigned first, unsigned end) {
     const PageRange range{leaving.first + first, end - first};
     if (!file.unmap(range)) return;
-    for (Space* space : segments_.users(segment)) space->on_dropped(segment, range);
+    for (Space* space : spaces_.writers().near(segment, range.first)) space->on_dropped(segment, range);
     refused -= PageSet::span(first, end);
   });
   if (file.has_stash()) stashes_.try_emplace(segment, wiring_.now());

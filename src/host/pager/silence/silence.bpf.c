@@ -68,6 +68,8 @@ struct vm_area_struct {
 };
 #pragma clang attribute pop
 
+#include "pager/address_spaces/thread_walk.bpf.h"
+
 enum { kMostWatched = 4096, kMostThreads = 1024, kMostMappings = 4096, kUserCode = 0x33 };
 enum { kWritable = 2, kShared = 8 };
 enum { kFutexCommand = 127, kFutexWait = 0, kFutexWake = 1, kFutexWaitBitset = 9 };
@@ -108,21 +110,12 @@ static int tells_nothing(const struct pt_regs* saved) {
          number == __NR_poll || number == __NR_epoll_wait || number == __NR_rt_sigtimedwait;
 }
 
-// The saved registers have the same place in each thread's kernel stack.
-static const struct pt_regs* registers_of(const struct task_struct* task) {
-  struct task_struct* self = bpf_get_current_task_btf();
-  __u64 own = bpf_task_pt_regs(self);
-  return BPF_CORE_READ(task, stack) + (word_at((__u64)&own) - (__u64)BPF_CORE_READ(self, stack));
-}
-
 static long check_thread(__u32 index, void* unused) {
-  const struct task_struct* task =
-      (const void*)(call.at - bpf_core_field_offset(struct task_struct, thread_node));
+  const struct task_struct* task = (const void*)call.at;
   if ((__u64)BPF_CORE_READ(task, mm) != call.memory || !tells_nothing(registers_of(task))) return 1;
   ++call.approved;
-  call.at = word_at(call.at);
-  return call.at ==
-         (__u64)BPF_CORE_READ(task, signal) + bpf_core_field_offset(struct signal_struct, thread_head);
+  call.at = next_thread(task);
+  return call.at == 0;
 }
 
 // The mapping at `*address`, if any, from the kernel's maple tree. Moves the address past it, or past the
@@ -172,8 +165,8 @@ static long check_mapping(__u32 index, void* unused) {
 SEC("raw_tp/none") int check_isolation(void* unused) {
   const struct mm_struct* memory = (const struct mm_struct*)call.memory;
   call.isolated = 0;
-  if (!bpf_core_field_exists(memory->owner) || BPF_CORE_READ(memory, pinned_vm.counter) != 0) return 0;
-  call.at = (__u64)BPF_CORE_READ(memory, owner, signal, thread_head.next);
+  if (BPF_CORE_READ(memory, pinned_vm.counter) != 0) return 0;
+  call.at = first_thread(memory);
   call.approved = 0;
   bpf_loop(kMostThreads, check_thread, NULL, 0);
   if (call.approved == 0 || call.approved != BPF_CORE_READ(memory, mm_users.counter)) return 0;

@@ -49,18 +49,28 @@ void Segments::release(pages::SegmentId segment) {
 }
 
 void Segments::set_user(pages::SegmentId segment, Space& space, bool uses) {
-  auto& users = uses_.at(segment).users;
+  Use& use = uses_.at(segment);
+  use.private_users.erase(&space);
   if (uses) {
-    users.insert(&space);
-  } else if (users.erase(&space) > 0) {
+    use.users.insert(&space);
+    space.layout().for_each(segment, [&](const Mapping& mapping) {
+      if (mapping.is_private()) use.private_users.insert(&space);
+    });
+  } else if (use.users.erase(&space) > 0) {
     maybe_unused_.push_back(segment);
   }
 }
 
-const absl::flat_hash_set<Space*>& Segments::users(pages::SegmentId segment) const {
-  static const absl::flat_hash_set<Space*> nobody;
+const Segments::Use& Segments::use_of(pages::SegmentId segment) const {
+  static const Use none;
   const auto use = uses_.find(segment);
-  return use == uses_.end() ? nobody : use->second.users;
+  return use == uses_.end() ? none : use->second;
+}
+
+const absl::flat_hash_set<Space*>& Segments::users(pages::SegmentId segment) const { return use_of(segment).users; }
+
+const absl::flat_hash_set<Space*>& Segments::private_users(pages::SegmentId segment) const {
+  return use_of(segment).private_users;
 }
 
 void Segments::count(int32_t shmid, int32_t change, int32_t pid, Ending ended,

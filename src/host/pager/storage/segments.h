@@ -29,6 +29,7 @@ class Segments final : private sysv::Waiter {
   // Notes whether a space maps the segment.
   void set_user(pages::SegmentId segment, Space& space, bool uses);
   const absl::flat_hash_set<Space*>& users(pages::SegmentId segment) const;
+  const absl::flat_hash_set<Space*>& private_users(pages::SegmentId segment) const;  // with such a mapping
   bool in_use(pages::SegmentId segment) const { return uses_.contains(segment); }
   int32_t shmid(pages::SegmentId segment) const { return uses_.at(segment).shmid; }
 
@@ -77,6 +78,7 @@ class Segments final : private sysv::Waiter {
     uint64_t attachment = 0;
     uint32_t holds = 0;
     absl::flat_hash_set<Space*> users;
+    absl::flat_hash_set<Space*> private_users;
   };
 
   struct Sum {
@@ -91,6 +93,7 @@ class Segments final : private sysv::Waiter {
     std::vector<std::shared_ptr<void>> holds;
   };
 
+  const Use& use_of(pages::SegmentId segment) const;
   void send_sum(int32_t shmid);
   void send(int32_t shmid, Sum sum);
   void on_result(sysv::CallId call, sysv::Result) override { counting_.extract(call); }

@@ -1,0 +1,22 @@
+#pragma once
+
+// What the agent and sleepers.bpf.c share. The second is C.
+
+#include <linux/types.h>
+
+enum { kMostSleepers = 1024 };
+
+// A thread that waits on a futex which is not private.
+struct FutexSleeper {
+  __u64 address;
+  __u32 expected;
+};
+
+struct SleepersCall {
+  __u64 memory;
+  __u64 at;
+  __u32 threads;
+  __u32 count;
+  __u8 complete;
+  struct FutexSleeper sleepers[kMostSleepers];
+};
