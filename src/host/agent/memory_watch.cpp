@@ -4,7 +4,8 @@
 #include <malloc.h>
 #include <spdlog/spdlog.h>
 
-#include <sstream>
+#include <cinttypes>
+#include <cstdio>
 
 #include "base/blocks.h"
 #include "os/memory_limit.h"
@@ -36,14 +37,14 @@ int64_t MemoryWatch::read_limit() const {
   return configured_ == 0 ? os::memory_limit(kDefaultShare) : std::min(configured_, os::memory_limit(1));
 }
 
-int64_t MemoryWatch::read_heap() const {
+MemoryWatch::Use MemoryWatch::read_use() const {
   std::array<char, 128> text{};
   os::must(pread(statm_.get(), text.data(), text.size() - 1, 0), "cannot read the agent's memory use");
   int64_t size = 0;
   int64_t resident = 0;
   int64_t of_files = 0;
-  std::istringstream(text.data()) >> size >> resident >> of_files;
-  return (resident - of_files) * static_cast<int64_t>(pages::kPageSize);
+  std::sscanf(text.data(), "%" SCNd64 " %" SCNd64 " %" SCNd64, &size, &resident, &of_files);
+  return {.mapped_pages = size, .heap = (resident - of_files) * static_cast<int64_t>(pages::kPageSize)};
 }
 
 void MemoryWatch::poll(Time now) {
@@ -51,11 +52,15 @@ void MemoryWatch::poll(Time now) {
   read_when_awake_ = loop_.time_awake() + kWorkBetweenReadings;
   read_at_ = now + kReadingPeriod;
   reading_.at = now;
-  reading_.heap = read_heap();
+  const Use use = read_use();
+  reading_.heap = use.heap;
   reading_.idle = static_cast<int64_t>(idle_block_bytes());
-  const auto reserve = reserve_.replenish(std::max(kLeastReserve, reading_.limit / 16));
-  if (reserve && !reading_.last_reserve) spdlog::warn("the kernel refuses this agent more memory");
-  reading_.last_reserve = reserve;
+  if (std::exchange(mapped_pages_, use.mapped_pages) != use.mapped_pages || now >= replenish_at_) {
+    replenish_at_ = now + kReadingPeriod;
+    const auto reserve = reserve_.replenish(std::max(kLeastReserve, reading_.limit / 16));
+    if (reserve && !reading_.last_reserve) spdlog::warn("the kernel refuses this agent more memory");
+    reading_.last_reserve = reserve;
+  }
   node_.on_memory_reading(reading_);
   if (now >= review_at_) review(now);
 }

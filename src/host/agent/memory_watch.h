@@ -16,8 +16,13 @@ class MemoryWatch {
   void poll(Time now);
 
  private:
+  struct Use {
+    int64_t mapped_pages = 0;
+    int64_t heap = 0;
+  };
+
   int64_t read_limit() const;
-  int64_t read_heap() const;
+  Use read_use() const;
   void review(Time now);
 
   const os::EventLoop& loop_;
@@ -25,6 +30,8 @@ class MemoryWatch {
   const int64_t configured_;
   const os::Fd statm_;
   os::MemoryReserve reserve_;
+  int64_t mapped_pages_ = 0;
+  Time replenish_at_ = Time::min();  // or sooner, if those change
   replication::MemoryReading reading_;
   Time read_at_ = Time::min();
   Duration read_when_awake_{};  // by EventLoop::time_awake
