@@ -70,26 +70,26 @@ struct vm_area_struct {
 
 #include "pager/address_spaces/thread_walk.bpf.h"
 
-enum { kMostWatched = 4096, kMostThreads = 1024, kMostMappings = 4096, kUserCode = 0x33 };
+enum { kMostWatched = 8192, kMostThreads = 1024, kMostMappings = 4096, kUserCode = 0x33 };
 enum { kWritable = 2, kShared = 8 };
 enum { kFutexCommand = 127, kFutexWait = 0, kFutexWake = 1, kFutexWaitBitset = 9 };
 enum { kLeaf = 1, kNodeBits = 255, kTypeShift = 3, kTypeBits = 15, kMostPivots = 15, kMostLevels = 6 };
 
 struct SilenceCall call SEC(".data.call");
 
-// For each watched address space, whether any of its threads has made a system call.
+// For each watched address space its watcher's mark, or 0 once any of its threads has made a system call.
 struct {
   __uint(type, BPF_MAP_TYPE_HASH);
   __uint(max_entries, kMostWatched);
   __uint(map_flags, BPF_F_NO_PREALLOC);
   __type(key, __u64);
   __type(value, __u64);
-} called SEC(".maps");
+} marks SEC(".maps");
 
 SEC("raw_tp/sys_enter") int on_call(void* unused) {
   const __u64 memory = (__u64)bpf_get_current_task_btf()->mm;
-  __u64* flag = bpf_map_lookup_elem(&called, &memory);
-  if (flag != NULL && *flag == 0) *flag = 1;
+  __u64* mark = bpf_map_lookup_elem(&marks, &memory);
+  if (mark != NULL && *mark != 0) *mark = 0;
   return 0;
 }
 

@@ -2,9 +2,11 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <random>
+
 #include "base/time.h"
 #include "bpf/object.h"
-#include "os/fd.h"
+#include "pager/silence/call_hook.h"
 #include "pager/silence/silence_call.h"
 
 namespace keyspan::pager {
@@ -30,17 +32,15 @@ class SilenceWatch {
  private:
   struct Watched {
     uint64_t memory = 0;
+    uint64_t mark = 0;
     uint64_t skips = 0;
   };
 
-  uint64_t count_skips() const;
-
   bpf::Object object_;
-  int called_ = object_.map("called");
-  int on_call_ = object_.program("on_call");
   int check_isolation_ = object_.program("check_isolation");
   SilenceCall* call_ = object_.map_call<SilenceCall>();
-  os::Fd hook_;
+  std::optional<CallHook> hook_;
+  uint64_t last_mark_ = uint64_t{std::random_device()()} << 32;  // unlike other agents'
   Time used_;
   absl::flat_hash_map<uint32_t, Watched> watched_;  // by process
 };
