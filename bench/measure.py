@@ -132,6 +132,7 @@ def _sysv_bench(machines: Machines, scenario: Scenario, settings: Settings, opti
         f"--processes={processes}",
         f"--sets={scenario.sets}",
         f"--queues={scenario.queues}",
+        f"--workers={scenario.workers}",
         f"--seconds={settings.seconds}",
         f"--multiplier={settings.multiplier}",
         f"--megabytes={settings.megabytes}",

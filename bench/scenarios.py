@@ -15,6 +15,7 @@ class Scenario:
     nodes: int = 8
     sets: int = 2000
     queues: int = 300
+    workers: int = 4
     reference_program: str | None = None  # What the bare kernel runs, if that differs.
     one_process_a_node: bool = False
     remote_home: bool = False  # No caller's node holds a copy of any object.
@@ -61,6 +62,7 @@ SCENARIOS = {
     "mix": Scenario("the customer's load, open loop", "mix", 900, "peer", nodes=150),
     "requests": Scenario("the same load, with servers, real locks and page writes", "requests", 900, "kernel", nodes=150),
     "requests-no-writes": Scenario("the same without its page writes", "requests", 900, "kernel", nodes=150, options=("--no-writes",)),
+    "workers": Scenario("a job whose 8 processes each fork 500 workers", "workers", 8, "kernel", one_process_a_node=True, workers=500),
     "idle": Scenario("an idle agent's cost", "idle", 0, "keyspan", nodes=150),
     "create-race": Scenario("900 exclusive creates of one key", "create-race", 900, "kernel"),
     "open-storm": Scenario("900 processes each open or create 2,300 objects", "open-storm", 900, "kernel"),

@@ -14,7 +14,10 @@ constexpr size_t kAnsweredAtOnce = 1;
 }  // namespace
 
 CallFile::CallFile(os::EventLoop& loop, Listener& listener)
-    : Mount(loop), File(*this, kName, FOPEN_NOFLUSH), listener_(listener), opened_(open(kName, O_RDONLY)),
+    : Mount(loop),
+      File(*this, kName, FOPEN_NOFLUSH),
+      listener_(listener),
+      opened_(open(kName, O_RDONLY)),
       answerer_(loop) {}
 
 // The program may name a file whose close never returns.

@@ -11,7 +11,7 @@ constexpr int kControlBuffer = 8 << 20;      // a round of renewals from every n
 constexpr int kDataPacketBuffer = 32 << 20;  // about 25 full data packets from each of 1,000 nodes
 constexpr int kControlReadsPerTurn = 16;
 constexpr int kDataPacketReadsPerTurn = 4;
-constexpr size_t kMostHandedOver = 16;   // batches
+constexpr size_t kMostHandedOver = 16;  // batches
 
 // Has the kernel give data packets to the second socket that was bound to this address, and the rest to the
 // first.
@@ -38,7 +38,8 @@ Datagrams::Batch::Batch() {
 
 // One that the kernel refuses counts as lost.
 void Datagrams::Batch::send(int socket, size_t count) {
-  for (size_t sent = 0; sent < count;) sent += std::max(1, sendmmsg(socket, &messages[sent], count - sent, 0));
+  for (size_t sent = 0; sent < count;)
+    sent += std::max(1, sendmmsg(socket, &messages[sent], count - sent, 0));
 }
 
 Datagrams::Socket::Socket(const Address& self, int buffer_size) : fd(bound_socket(SOCK_DGRAM, self, true)) {
@@ -72,8 +73,8 @@ void Datagrams::send(const Address& to, Topic topic, const Bytes& datagram) {
 bool Datagrams::flush() {
   const size_t count = std::exchange(queued_, 0);
   if (count == 0) return false;
-  const size_t ahead = sender_.backlog();
-  if (ahead > 0 ? ahead < kMostHandedOver : sender_.is_needed_for(count)) {
+  if (sender_.backlog() == kMostHandedOver) sender_.await_backlog();
+  if (sender_.backlog() > 0 || sender_.is_needed_for(count)) {
     hand_over(count);
   } else {
     out_->send(data_packets_.fd.get(), count);

@@ -219,9 +219,7 @@ PageRange Space::protect(pages::SegmentId segment, PageRange range) {
   return range;
 }
 
-void Space::on_dropped(pages::SegmentId segment, PageRange range) {
-  writable_.erase(segment, range);
-}
+void Space::on_dropped(pages::SegmentId segment, PageRange range) { writable_.erase(segment, range); }
 
 bool Space::poison(const Mapping& mapping, PageIndex page) {
   const uint64_t address = mapping.address_of(page);

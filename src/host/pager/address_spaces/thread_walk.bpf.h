@@ -12,7 +12,9 @@ static const struct pt_regs* registers_of(const struct task_struct* task) {
   return BPF_CORE_READ(task, stack) + (address - (__u64)BPF_CORE_READ(self, stack));
 }
 
-static __u64 thread_at(const void* link) { return (__u64)link - bpf_core_field_offset(struct task_struct, thread_node); }
+static __u64 thread_at(const void* link) {
+  return (__u64)link - bpf_core_field_offset(struct task_struct, thread_node);
+}
 
 // Of the process that owns the memory. 0 if the kernel does not say which that is.
 static __u64 first_thread(const struct mm_struct* memory) {

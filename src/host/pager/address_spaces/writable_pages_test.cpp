@@ -48,7 +48,8 @@ TEST(WriterIndex, NamesExactlyTheSpacesWithAWritablePageInEachExtent) {
             each.plain.lower_bound({segment, (extent + 1) * kExtentPages}))
           expected.push_back(each.name());
       }
-      ASSERT_THAT(index.near(segment, extent * kExtentPages + 1), testing::UnorderedElementsAreArray(expected));
+      ASSERT_THAT(index.near(segment, extent * kExtentPages + 1),
+                  testing::UnorderedElementsAreArray(expected));
     }
   }
 }

@@ -30,7 +30,8 @@ std::optional<Waits> waits_in(const Puppet& child) {
   const auto sleepers = probe.sleepers_in(child.memory());
   if (!sleepers) return std::nullopt;
   Waits waits;
-  for (const auto& [address, expected] : *sleepers) waits.emplace(reinterpret_cast<uint32_t*>(address), expected);
+  for (const auto& [address, expected] : *sleepers)
+    waits.emplace(reinterpret_cast<uint32_t*>(address), expected);
   return waits;
 }
 
@@ -51,7 +52,8 @@ TEST(SleeperProbe, FindsEachThreadsSharedWaitEvenAfterAStop) {
   waitpid(child.pid(), nullptr, WUNTRACED);
   kill(child.pid(), SIGCONT);
   EXPECT_TRUE(eventually([&] {
-    return os::read_proc(child.pid(), "syscall").starts_with(std::to_string(SYS_restart_syscall)) && finds_both();
+    return os::read_proc(child.pid(), "syscall").starts_with(std::to_string(SYS_restart_syscall)) &&
+           finds_both();
   }));
 }
 

@@ -48,8 +48,8 @@ std::optional<CallHook> CallHook::open(uint32_t link_id, int program) {
   hook.program_ = own(bpf_prog_get_fd_by_id(link.prog_id));
   if (!hook.program_) return std::nullopt;
   uint32_t map_id = 0;
-  const auto theirs = describe(hook.program_.get(),
-                               bpf_prog_info{.nr_map_ids = 1, .map_ids = reinterpret_cast<uintptr_t>(&map_id)});
+  const auto theirs = describe(
+      hook.program_.get(), bpf_prog_info{.nr_map_ids = 1, .map_ids = reinterpret_cast<uintptr_t>(&map_id)});
   if (!std::ranges::equal(theirs.tag, describe<bpf_prog_info>(program).tag)) return std::nullopt;
   hook.marks_ = own(bpf_map_get_fd_by_id(map_id));
   return hook;

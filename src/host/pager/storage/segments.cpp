@@ -67,7 +67,9 @@ const Segments::Use& Segments::use_of(pages::SegmentId segment) const {
   return use == uses_.end() ? none : use->second;
 }
 
-const absl::flat_hash_set<Space*>& Segments::users(pages::SegmentId segment) const { return use_of(segment).users; }
+const absl::flat_hash_set<Space*>& Segments::users(pages::SegmentId segment) const {
+  return use_of(segment).users;
+}
 
 const absl::flat_hash_set<Space*>& Segments::private_users(pages::SegmentId segment) const {
   return use_of(segment).private_users;
