@@ -52,10 +52,13 @@ void KeyLender::note_get(const Origin& from, const LentKey& key, const StepConte
   const auto space = spaces_.find(key.header.space);
   if (space == spaces_.end() || !space->second.loans.contains(from)) return;
   uint8_t& gets = space->second.gets[{key.kind, key.header.id}];
-  if (gets < kGetsToLend) ++gets;
-  const Loan& loan = space->second.loans.at(from);
-  if (gets == kGetsToLend && !loan.recalled)
-    context.tell(from, 0, KeyLoan{{space->first, loan.number}, {key}});
+  if (gets == kGetsToLend) return;
+  if (++gets < kGetsToLend) return;
+  KS_PROBE("sysv: a new key is added to loans");
+  for (const auto& [borrower, loan] : space->second.loans) {
+    if (!loan.recalled && loan.ends > context.step.moment.time)
+      context.tell(borrower, 0, KeyLoan{{space->first, loan.number}, {key}});
+  }
 }
 
 bool KeyLender::hold_change(const Call& call, Kind kind, const Header& object, const StepContext& context) {
