@@ -35,8 +35,7 @@ void KeyBorrower::vouch_until(Time until) {
 
 std::optional<int32_t> KeyBorrower::look_up(ShardId home, const Get& get, const Credentials& who) {
   const auto found = spaces_.find(who.space);
-  if (found == spaces_.end() || ((get.flags & IPC_CREAT) != 0 && (get.flags & IPC_EXCL) != 0))
-    return std::nullopt;
+  if (found == spaces_.end()) return std::nullopt;
   Space& space = found->second;
   const Time now = clock_.now();
   if (now - std::exchange(space.used_at, now) > kLongestGap) space.missed.clear();
@@ -47,14 +46,14 @@ std::optional<int32_t> KeyBorrower::look_up(ShardId home, const Get& get, const 
   const auto loan = space.loans.find(home);
   if (loan == space.loans.end() || now >= vouched_until_) return std::nullopt;
   const auto key = loan->second.find({get.kind, get.key});
-  if (key == loan->second.end() || get.size > key->second.largest_size ||
-      !permits(key->second.header, who, get.flags & kAccessBits))
-    return std::nullopt;
+  if (key == loan->second.end() || get.size > key->second.largest_size) return std::nullopt;
   KS_PROBE("sysv: a loan answers a get");
   ++hits_;
   ++space.hits;
   space.debt -= space.debt > 0 ? 1 : 0;
-  return key->second.header.id;
+  const Header& object = key->second.header;
+  if ((get.flags & IPC_CREAT) != 0 && (get.flags & IPC_EXCL) != 0) return -EEXIST;
+  return permits(object, who, get.flags & kAccessBits) ? object.id : -EACCES;
 }
 
 void KeyBorrower::keep_in_contact(Time now) {

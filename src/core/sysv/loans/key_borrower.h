@@ -14,7 +14,7 @@
 namespace keyspan::sysv {
 
 // A node's side of the loans of keys. When its programs open many existing objects in quick succession, it
-// borrows all the keys of their space. Only a get that succeeds is answered from a loan, so a creation need
+// borrows all the keys of their space. A loan never says that a key is absent, so a creation need
 // recall nothing.
 class KeyBorrower {
  public:
@@ -28,7 +28,7 @@ class KeyBorrower {
   std::function<void()> seek_contact = [] {};
   void vouch_until(Time until);
 
-  // The object's id, if a loan shows that the get succeeds now.
+  // The get's result now, an id or -errno, if a loan shows it.
   std::optional<int32_t> look_up(ShardId home, const Get& get, const Credentials& who);
 
   // A home has found this object for a get.

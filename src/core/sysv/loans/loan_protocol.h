@@ -22,7 +22,7 @@ struct LoanId {
   KS_FIELDS(space, number)
 };
 
-// What the success of a get depends on.
+// What the result of a get depends on.
 struct LentKey {
   Kind kind = Kind::Set;
   Header header;

@@ -69,7 +69,7 @@ TEST_F(Loans, EveryGetHasTheAnswerThatItsHomeGives) {
   for (const Credentials& who : {ada, bob, colleague, Credentials{.uid = kBob, .cap_ipc_owner = true}}) {
     for (const Get& get : gets) {
       EXPECT_EQ(open(who, get), value(who, get));
-      EXPECT_EQ(is_lent(who, get), value(who, get) >= 0);
+      EXPECT_EQ(is_lent(who, get), get.kind == Kind::Queue || get.size <= 5);
     }
   }
   EXPECT_EQ(open(enter("other"), {Kind::Set, kKey}), -ENOENT);
