@@ -46,6 +46,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [Handing over to a sleeper](decisions/handing-over-to-sleepers.md)
 - [Ids and cluster-wide limits](decisions/ids-and-limits.md)
 - [Creation allowances](decisions/creation-allowances.md)
+- [Lending the key table](decisions/lending-keys.md)
 - [Key spaces](decisions/key-spaces.md)
 - [Limits and memory for each key space](decisions/space-limits.md)
 - [Snapshots of a key space](decisions/snapshots.md)

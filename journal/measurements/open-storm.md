@@ -32,4 +32,4 @@ before this call began. It waits for the next one. So it can take two round trip
 thread of its node is making the very same call.
 
 A cache of keys on each node would save the round trips too, but every removal and `IPC_SET` would then have to wait for
-all nodes.
+all nodes. [Loans of the key table](../decisions/lending-keys.md) have since done this for a few seconds at a time.
