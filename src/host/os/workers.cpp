@@ -50,6 +50,8 @@ void Workers::run(std::function<void()> work, std::function<void()> done) {
   {
     const std::lock_guard lock(mutex_);
     waiting_.push_back({std::move(work), std::move(done)});
+    may_linger_ = loop_.polling();
+    if (lingering_.exchange(false)) return;
   }
   changed_.notify_one();
 }
@@ -64,7 +66,17 @@ void Workers::serve() {
     lock.unlock();
     do_job(std::move(job));
     lock.lock();
+    if (may_linger_ && waiting_.empty() && !lingering_.exchange(true)) linger(lock);
   }
+}
+
+// Waking a thread can take as long as its job.
+void Workers::linger(std::unique_lock<std::mutex>& lock) {
+  lock.unlock();
+  const auto end = std::chrono::steady_clock::now() + kLinger;
+  while (lingering_ && std::chrono::steady_clock::now() < end) sched_yield();
+  lock.lock();
+  lingering_ = false;
 }
 
 void Workers::do_job(Job job) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <functional>
@@ -38,6 +39,7 @@ class Workers {
 
  private:
   static constexpr size_t kLongJob = size_t{512} << 10;
+  static constexpr Duration kLinger = 300us;
 
   struct Job {
     std::function<void()> work;
@@ -45,6 +47,7 @@ class Workers {
   };
 
   void serve();
+  void linger(std::unique_lock<std::mutex>& lock);
   void do_job(Job job);
   void finish_jobs();
 
@@ -60,6 +63,8 @@ class Workers {
   std::deque<Job> waiting_;
   std::vector<Job> finished_;
   bool stopping_ = false;
+  bool may_linger_ = false;              // there was a core to spare when the last job came
+  std::atomic<bool> lingering_ = false;  // a thread polls this, and will take the next job without a wake-up
 };
 
 }  // namespace keyspan::os
