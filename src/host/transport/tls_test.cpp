@@ -17,11 +17,11 @@ class Pair {
     SSL_CTX_set_ciphersuites(plain_.get(), "TLS_AES_128_GCM_SHA256");
     SSL_CTX_set_num_tickets(plain_.get(), 0);
     SSL_CTX_set_psk_server_callback(plain_.get(), give_key);
-    SSL_CTX_set_psk_client_callback(
-        plain_.get(), [](SSL* ssl, const char*, char* name, unsigned size, unsigned char* out, unsigned room) {
-          OPENSSL_strlcpy(name, "keyspan", size);
-          return give_key(ssl, name, out, room);
-        });
+    SSL_CTX_set_psk_client_callback(plain_.get(), [](SSL* ssl, const char*, char* name, unsigned size,
+                                                     unsigned char* out, unsigned room) {
+      OPENSSL_strlcpy(name, "keyspan", size);
+      return give_key(ssl, name, out, room);
+    });
     theirs_.reset(SSL_new(plain_.get()));
     SSL_set_bio(theirs(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
     role == TlsSession::Role::Client ? SSL_set_accept_state(theirs()) : SSL_set_connect_state(theirs());

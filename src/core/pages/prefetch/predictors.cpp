@@ -352,6 +352,7 @@ Predictors::Exposed Predictors::expose_around(Holding& holding, const Fault& fau
   holds_.passes().on_mapped(fault, pages, access, clock_.now());
   std::vector<PageRange> ranges = holding.id.ranges(pages, place_of(fault.page));
   PageRange usable = ranges.front();
+  if (access == Access::Write) add_overlap(fault, ranges.front());
   const unsigned end = holding.allowing(access).run_end(place_of(fault.page));
   const PageIndex reach =
       std::min(holding.id.first_page() + end, scan == nullptr ? UINT64_MAX : scan->stop());
@@ -392,6 +393,23 @@ void Predictors::expose_and_note(Holding& holding, const Fault& fault, const Pag
   expose(holding, fault, pages, access);
   const PageSet followed = access == Access::Write ? pages : pages & sharing_.moving(holding.id);
   if (followed.any()) working_sets_.trail(fault.thread).note(holding.id, followed, access, {}, clock_.now());
+}
+
+// A proven sweep's next fault then comes well inside the next extent, when all of this one can be saved.
+void Predictors::add_overlap(const Fault& fault, PageRange& range) {
+  const PageIndex next = range.end();
+  if (place_of(next) != 0 || is_lazy(fault.segment)) return;
+  Holding* holding = holdings_.find(ExtentId::of(fault.segment, next));
+  const Proofs::Part* proof =
+      holding == nullptr ? nullptr : requests_.proofs().find(fault.thread, holding->id);
+  if (proof == nullptr) return;
+  const unsigned count = std::min((proof->writes & holding->writable).run_end(0), Sweeps::kMargin);
+  if (count == 0) return;
+  const PageSet pages = PageSet::span(0, count);
+  expose(*holding, fault, pages, Access::Write);
+  working_sets_.trail(fault.thread)
+      .note(holding->id, pages, Access::Write, sharing_.foreign(holding->id), clock_.now());
+  range.count += count;
 }
 
 // The groups are aligned, so that none is mapped twice.

@@ -96,6 +96,7 @@ class Predictors {
   bool is_followed(const Holding& holding, const Fault& fault) const;
   Trail::Shown choose(const Holding& holding, const Fault& fault, const Scan* scan);
   void bridge_gaps(const Fault& fault, std::vector<PageRange>& ranges);
+  void add_overlap(const Fault& fault, PageRange& range);
   void add_neighbours(const Fault& fault, std::vector<PageRange>& ranges);
   void add_rows(const Fault& fault, const Scan& scan, std::vector<PageRange>& ranges);
   bool guess(uint32_t thread, Scan& scan);

@@ -124,6 +124,59 @@ TEST(Sparing, AProvenSweepIsSavedAsItGoes) {
   EXPECT_GT(node.saved(), 2 * kPages - 2 * uint64_t{kExtentPages});
 }
 
+TEST(Sparing, AProvenSweepSavesEachExtentInOnePiece) {
+  constexpr PageIndex kExtents = 12;
+  Neighbours node(kExtents * kExtentPages);
+  node.node.memory.bound_to_write = {0, kExtents * kExtentPages};
+  size_t commands = 0;
+  for (int step = 0; step < 2; ++step) {
+    commands = node.cluster.commands_sent;
+    node.sweep(kExtents * kExtentPages);
+    node.cluster.save(0, kWorker);
+  }
+  EXPECT_LE(node.cluster.commands_sent - commands, 2 * kExtents + 1);
+}
+
+TEST(Sparing, AProvenSweepBesideReleasesSavesEachPageOnce) {
+  constexpr PageIndex kPages = 1500;
+  constexpr uint64_t kSteps = 10;
+  Neighbours node(kPages);
+  node.node.memory.bound_to_write = {0, kPages};
+  for (uint64_t step = 0; step < kSteps; ++step) {
+    node.sweep(kPages);
+    node.cluster.save(0, kWorker);
+    if (step == 0) node.keep_releasing();
+  }
+  EXPECT_EQ(node.saved(), kSteps * kPages);
+  EXPECT_LE(node.misses(), 2 * kSteps);
+  EXPECT_GE(node.releases, kSteps);
+}
+
+TEST(Sparing, AReleaseSavesThePagesOfASweepThatHasStopped) {
+  constexpr PageIndex kPages = 1000;
+  Neighbours node(kPages);
+  node.node.memory.bound_to_write = {0, kPages};
+  node.sweep(kPages);
+  node.cluster.save(0, kWorker);
+  node.sweep(400);
+  node.node.memory.make_system_call(kWorker);
+  node.cluster.save(0, kNeighbour);
+  for (PageIndex page = 0; page < 400; ++page)
+    ASSERT_NE(node.node.cache.right(node.segment, page), Access::Write) << page;
+}
+
+TEST(Sparing, AReleaseDoesNotWaitUntilADetachedModelIsDropped) {
+  constexpr PageIndex kPages = 60 * uint64_t{kExtentPages};
+  TestCluster cluster(1);
+  const SegmentId model = cluster.add_segment(kPages);
+  for (PageIndex page = 0; page < kPages; ++page) cluster.load(0, model, page);
+  Cache& cache = cluster.nodes[0].cache;
+  cache.detach(model);
+  cluster.save(0);
+  EXPECT_GT(cache.stats().resident_pages, kPages / 2);
+  EXPECT_TRUE(cluster.run_until([&] { return cache.stats().resident_pages == 0; }));
+}
+
 TEST(Sparing, ASweepWithSeveralPassesIsRarelySavedTwice) {
   constexpr PageIndex kPages = 1024;
   constexpr uint64_t kSteps = 30;

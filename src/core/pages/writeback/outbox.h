@@ -43,6 +43,7 @@ class Outbox {
 
   // Sends what has been waiting for Memory's work in the background, if that is done.
   bool has_departures() const;
+  size_t count_departing() const { return departing_.size(); }  // shards
   void send_departures();
 
   // Sends what has only that to wait for. Memory's answer may call the cache, so nothing else may be under

@@ -45,7 +45,22 @@ bool RewriteWatch::is_worth_waiting_for(uint32_t process) {
 
 void RewriteWatch::add(uint32_t process, const Holding& holding, const PageSet& pages) {
   Line& line = lines_[{process, holding.space}];
-  Round& round = line.present.began == kNever ? line.present : line.next;
+  add_to(line.present.began == kNever ? line.present : line.next, holding, pages);
+}
+
+void RewriteWatch::add_passing(uint32_t process, const Holding& holding, const PageSet& pages,
+                               Time deadline) {
+  add_to(passing_.try_emplace({process, holding.space}, Round{.deadline = deadline}).first->second, holding,
+         pages);
+}
+
+void RewriteWatch::on_passed(uint32_t process) {
+  for (auto next = passing_.lower_bound({process, 0}); next != passing_.end() && next->first.first == process;
+       next = passing_.erase(next))
+    end(process, next->second);
+}
+
+void RewriteWatch::add_to(Round& round, const Holding& holding, const PageSet& pages) {
   if (round.parts.empty()) round.ticket = outbox_.open_ticket({.id = kNoExtent, .space = holding.space});
   round.parts[holding.id].unchanged |= pages;
 }
@@ -120,6 +135,7 @@ void RewriteWatch::end(uint32_t process, const Round& round) {
 }
 
 void RewriteWatch::give_up(uint32_t process) {
+  on_passed(process);
   for (auto next = lines_.lower_bound({process, 0}); next != lines_.end() && next->first.first == process;
        next = lines_.erase(next)) {
     end(process, next->second.present);
@@ -130,10 +146,21 @@ void RewriteWatch::give_up(uint32_t process) {
 Time RewriteWatch::next_deadline() const {
   Time first = kNever;
   for (const auto& [key, line] : lines_) first = std::min(first, line.present.look_at);
+  for (const auto& [key, round] : passing_) first = std::min(first, round.deadline);
   return first;
 }
 
+void RewriteWatch::clear() {
+  lines_.clear();
+  passing_.clear();
+}
+
 void RewriteWatch::tick() {
+  std::erase_if(passing_, [&](const auto& entry) {
+    if (entry.second.deadline > clock_.now()) return false;
+    end(entry.first.first, entry.second);
+    return true;
+  });
   for (auto next = lines_.begin(); next != lines_.end();) {
     const uint32_t process = next->first.first;
     auto& [present, following] = next->second;

@@ -21,12 +21,17 @@ class RewriteWatch {
   // Holds a present ticket of the holding's key space, until each page has changed or is saved.
   void add(uint32_t process, const Holding& holding, const PageSet& pages);
 
+  // The same for pages that the process is about to finish. They are all saved, at on_passed() or the
+  // deadline.
+  void add_passing(uint32_t process, const Holding& holding, const PageSet& pages, Time deadline);
+  void on_passed(uint32_t process);
+
   // Saves what has not changed yet.
   void give_up(uint32_t process);
 
   Time next_deadline() const;
   void tick();
-  void clear() { lines_.clear(); }
+  void clear();
 
  private:
   struct Part {
@@ -56,6 +61,7 @@ class RewriteWatch {
     Round next;
   };
 
+  void add_to(Round& round, const Holding& holding, const PageSet& pages);
   bool can_await_regains(uint32_t process);
   void begin(uint32_t process, Round& round);
   bool look(uint32_t process, Round& round);
@@ -69,6 +75,7 @@ class RewriteWatch {
   Outbox& outbox_;
   Regains& regains_ = saver_.regains();
   std::map<std::pair<uint32_t, KeySpaceId>, Line> lines_;
+  std::map<std::pair<uint32_t, KeySpaceId>, Round> passing_;
 };
 
 }  // namespace keyspan::pages

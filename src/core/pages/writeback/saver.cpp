@@ -11,6 +11,8 @@ constexpr uint64_t kPagesPerTick = 2 * uint64_t{kExtentPages};
 constexpr int kHoldsUntilUse = 5;
 constexpr unsigned kProbesPerTick = 4;
 constexpr unsigned kMostPromptPages = 128;
+constexpr size_t kMostAwaitedDrops = 16;  // extents, which then leave before the news of their detach
+constexpr size_t kMostDroppedAtOnce = 4;  // of the others, since a save would queue behind them
 constexpr Duration kEvictionRetry = 10ms;
 
 }  // namespace
@@ -108,6 +110,24 @@ void Saver::flush_promptly(const Holding& holding, const PageSet& pages, const L
   write_backs_.at(holding.id).released = true;
   write_backs_.at(holding.id).lock = alone ? lock : Lock();
   if (pages.count() <= kMostPromptPages) prompt_.push_back(holding.id);
+}
+
+// A release waits for every write-back, and dropping a large model takes seconds.
+void Saver::on_detach(const Holding& holding) {
+  if ((holding.writable | holding.asked()).none() && write_backs_.size() >= kMostAwaitedDrops)
+    return leftovers_.push_back(holding.id);
+  withdraw(holding, holding.writable | holding.asked_patiently);
+}
+
+void Saver::drop_leftovers() {
+  for (uint64_t work = 0; work < kExtentPages && !leftovers_.empty(); leftovers_.pop_back(), ++work) {
+    const ExtentId id = leftovers_.back();
+    Holding* holding = holdings_.find(id);
+    if (holding == nullptr || holdings_.attached(id.segment) != nullptr) continue;
+    const PageSet drop = holding->held - holding->writable - holding->asked();
+    work += drop.count();
+    if (give_back(*holding, {}, drop).pages.any()) flush(*holding);
+  }
 }
 
 void Saver::withdraw(const Holding& holding, const PageSet& pages) {
@@ -268,6 +288,7 @@ void Saver::settle_accounts(const Holding& holding) {
 }
 
 Time Saver::next_deadline() const {
+  if (!leftovers_.empty() && outbox_.count_departing() < kMostDroppedAtOnce) return {};
   return std::min({pending_recalls_due_, write_backs_due_, quiet_.next_deadline(),
                    private_runs_.next_deadline(), overfull() ? eviction_due_ : kNever});
 }
@@ -281,6 +302,7 @@ void Saver::tick() {
   }
   check_quiet(now);
   if (now >= write_backs_due_) do_write_backs(now);
+  if (outbox_.count_departing() < kMostDroppedAtOnce) drop_leftovers();
   if (now >= eviction_due_) evict(now);
 }
 

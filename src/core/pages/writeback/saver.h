@@ -36,6 +36,9 @@ class Saver {
   // Flushes those of the pages that are writable, and takes back the guesses to write the others.
   void withdraw(const Holding& holding, const PageSet& pages);
 
+  // Gives up all of a holding whose segment is being detached.
+  void on_detach(const Holding& holding);
+
   // These two withdraw every write right.
   void flush_space(KeySpaceId space);
   void flush_all();
@@ -105,6 +108,7 @@ class Saver {
   PageSet exempt_from_quiet(const ExtentId& extent, Time now);
   void check_quiet(Time now);
   void do_write_backs(Time now);
+  void drop_leftovers();
   void evict(Time now);
   bool overfull() const { return stats_.resident_pages > options_.capacity / kPageSize; }
   Busy give_back(Holding& holding, const PageSet& save, const PageSet& drop,
@@ -125,8 +129,9 @@ class Saver {
   SharedEnds shared_ends_;
   std::map<ExtentId, PendingRecall> pending_recalls_;
   std::map<ExtentId, WriteBack> write_backs_;
-  ExtentId last_write_back_;      // write-backs are done round robin
-  std::vector<ExtentId> prompt_;  // but these first
+  ExtentId last_write_back_;         // write-backs are done round robin
+  std::vector<ExtentId> prompt_;     // but these first
+  std::vector<ExtentId> leftovers_;  // copies of detached segments, for which nobody waits
   Time pending_recalls_due_ = kNever;
   Time write_backs_due_ = kNever;
   Time eviction_due_;

@@ -11,6 +11,10 @@ constexpr uint64_t kWaitsToWatch = 64;
 constexpr uint64_t kGrowth = 4;  // of its waits, until a silence is tried again
 constexpr unsigned kSilencesToTry = 64;
 
+// A process that waits or regains more than this is doing something else beside its sweeps.
+constexpr uint64_t kPagesOfAWait = 16;
+constexpr uint64_t kLapsOfASweep = 2;
+
 constexpr uint64_t kRegainedToRestart = 16;
 constexpr Duration kLeastWait = 5ms;
 constexpr int kLasting = 8;  // times as long as a silence's pages took to get
@@ -41,7 +45,8 @@ void Sparing::on_mapped(const Fault& fault, const Holding& holding, const PageSe
   if (access == Access::Read || is_lazy(holding.id.segment) || fresh.none()) return;
 
   const bool goes_back = regains_.on_opened(fault, holding.id, fresh, held == 0, clock_.now()) > 0;
-  sweeps_.on_opened(fault, holding.id, fresh, goes_back);
+  sweeps_.on_opened(fault, holding.id, fresh, goes_back, clock_.now());
+  rewrites_.on_passed(id);
   if (held == 0) {
     process.restarting = 0;
     process.silences -= std::min(process.silences, 1U);
@@ -53,7 +58,11 @@ void Sparing::on_mapped(const Fault& fault, const Holding& holding, const PageSe
 }
 
 // It is due once the lack of a silence has cost more than regaining the `held` pages would.
-bool Sparing::is_restart_due(Process& process, const Regains::Account& account, uint64_t held) {
+bool Sparing::is_restart_due(Process& process, const Regains::Account& account, uint64_t held) const {
+  // The saves behind a sweep would end a silence at once.
+  uint64_t swept = 0;
+  for (const uint32_t thread : process.threads) swept += sweeps_.pages_swept(thread);
+  if (swept > kPagesOfAWait * account.waits && kLapsOfASweep * swept > account.regained) return false;
   const bool is_new = process.silences == 0 && account.regained >= kRegainedToWatch;
   const bool has_grown = account.waits >= std::max(kWaitsToWatch, kGrowth * process.waits_at_look);
   if (has_grown) process.waits_at_look = account.waits;
@@ -110,14 +119,29 @@ void Sparing::flush_space(KeySpaceId space, uint32_t caller) {
     PageSet due = holding.open - writers_.unknown(extent);
     writers_.for_each_writer(extent, [&](uint32_t id, const PageSet& pages) {
       const PageSet watched = (pages & due) - settled;
-      if (watched.none() || !processes_.contains(id) || !rewrites_.is_worth_waiting_for(id)) return;
-      rewrites_.add(id, holding, watched);
-      awaited_.insert(id);
+      if (watched.none() || !processes_.contains(id) || !wait_for(id, holding, watched)) return;
       holdings_.recheck(extent);
       due -= watched;
     });
     if (due.any()) saver_.flush(holding, due);
   }
+}
+
+// Returns false if the pages are best saved at once. Those in the middle of a sweep would be fetched back.
+bool Sparing::wait_for(uint32_t id, const Holding& holding, const PageSet& pages) {
+  Time passed_by;
+  for (const uint32_t thread : processes_.at(id).threads)
+    passed_by = std::max(passed_by, sweeps_.passes_by(thread));
+  if (KS_BAD_LUCK("pages: any writer seems to be in a sweep")) passed_by = clock_.now() + 1ms;
+  if (passed_by > clock_.now()) {
+    KS_PROBE("pages: a release waits for a sweep to pass");
+    rewrites_.add_passing(id, holding, pages, passed_by);
+    return true;
+  }
+  if (!rewrites_.is_worth_waiting_for(id)) return false;
+  rewrites_.add(id, holding, pages);
+  awaited_.insert(id);
+  return true;
 }
 
 void Sparing::end_interval(uint32_t id) {
@@ -126,7 +150,7 @@ void Sparing::end_interval(uint32_t id) {
   writers_.reveal(id);
   rewrites_.give_up(id);
   regains_.on_own_release(id);
-  for (const uint32_t thread : process->second.threads) sweeps_.on_release(thread);
+  for (const uint32_t thread : process->second.threads) sweeps_.on_release(thread, clock_.now());
   process->second.waits_at_look = process->second.regained_at_restart = 0;
   process->second.awaited_at_restart = {};
   process->second.isolated = {};

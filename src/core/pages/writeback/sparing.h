@@ -54,8 +54,9 @@ class Sparing {
     Footprint isolated;  // dropped, to unmap them from others
   };
 
-  static bool is_restart_due(Process& process, const Regains::Account& account, uint64_t held);
+  bool is_restart_due(Process& process, const Regains::Account& account, uint64_t held) const;
   void restart(uint32_t id, Process& process);
+  bool wait_for(uint32_t process, const Holding& holding, const PageSet& pages);
   void end_interval(uint32_t process);
 
   const Clock& clock_;

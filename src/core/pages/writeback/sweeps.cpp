@@ -11,20 +11,29 @@ constexpr unsigned kLongestPause = 256;
 // In pages. A thread's first sweep must be long, since nothing shows yet whether it makes a second pass.
 constexpr uint64_t kShortestSweep = kExtentPages / 2;
 constexpr uint64_t kShortestFirstSweep = 16 * uint64_t{kExtentPages};
-constexpr uint64_t kMargin = 16;  // behind the thread, for the row that it is in
+
+// The pages of a longer pass would go quiet before the next, and be saved anyway.
+constexpr uint64_t kLongestLap = 2048 * uint64_t{kExtentPages};
 
 // Above this, saving early gains little, and a second pass would lose much.
 constexpr Duration kDearestPage = 30us;
 
+constexpr Duration kLongestPass = 4ms;  // usually, over the pages of one fault
+constexpr int kPatience = 3;            // times as long as usual
+
 }  // namespace
 
-void Sweeps::on_opened(const Fault& fault, const ExtentId& extent, const PageSet& pages, bool goes_back) {
+void Sweeps::on_opened(const Fault& fault, const ExtentId& extent, const PageSet& pages, bool goes_back,
+                       Time now) {
   Thread& thread = threads_[fault.thread];
   const bool has_fault = (pages & extent.clip({fault.page, 1})).any();
+  if (has_fault) note_pace(thread, now);
+  thread.opened += pages.count();
   const unsigned place = has_fault ? place_of(fault.page) : pages.next(0);
   const PageRange run = extent.range(pages.run_start(place), pages.run_end(place));
   const auto was_saved = [&](const Sweep& sweep) {
-    return sweep.segment == extent.segment && sweep.first <= fault.page && fault.page < sweep.unsaved;
+    return sweep.segment == extent.segment && sweep.first <= fault.page && fault.page < sweep.unsaved &&
+           sweep.end - fault.page < kLongestLap;
   };
   if (goes_back && thread.pause == 0 && std::ranges::any_of(thread.sweeps, was_saved)) {
     KS_PROBE("pages: a sweep makes a second pass");
@@ -42,12 +51,16 @@ void Sweeps::on_opened(const Fault& fault, const ExtentId& extent, const PageSet
   } else if (thread.sweeps.size() == kMostSweeps) {
     thread.sweeps.erase(thread.sweeps.begin());
   }
-  sweep.end = run.end();
+  sweep.end = std::max(sweep.end, run.end());
   const uint64_t shortest = thread.has_released ? kShortestSweep : kShortestFirstSweep;
   const bool is_cheap = saver_.regains().of(fault.process).page_cost <= kDearestPage;
-  if (has_fault && is_cheap && thread.pause == 0 &&
-      fault.page >= std::max(sweep.first + shortest, sweep.unsaved + kShortestSweep)) {
-    const PageRange passed{sweep.unsaved, fault.page - kMargin - sweep.unsaved};
+  // Each part of an extent would be a message, so only the end of a sweep saves one.
+  const bool is_at_end = run.count < kMargin && place_of(run.end()) != 0;
+  PageIndex behind = fault.page - std::min<PageIndex>(fault.page, kMargin);
+  if (!is_at_end) behind -= place_of(behind);
+  if (has_fault && is_cheap && thread.pause == 0 && fault.page >= sweep.first + shortest &&
+      behind >= sweep.unsaved + (is_at_end ? kShortestSweep : 1)) {
+    const PageRange passed{sweep.unsaved, behind - sweep.unsaved};
     for (PageIndex page = passed.first; page < passed.end(); page += kExtentPages - place_of(page)) {
       if (const Holding* holding = holdings_.find(ExtentId::of(extent.segment, page)))
         saver_.flush(*holding, holding->id.clip(passed) & holding->open);
@@ -57,10 +70,37 @@ void Sweeps::on_opened(const Fault& fault, const ExtentId& extent, const PageSet
   thread.sweeps.push_back(sweep);
 }
 
-void Sweeps::on_release(uint32_t id) {
+// It follows the short times, since a long one may include a wait.
+void Sweeps::note_pace(Thread& thread, Time now) {
+  const Duration took = now - std::exchange(thread.opened_at, now);
+  if (const unsigned pages = std::exchange(thread.opened, 0); pages >= kMargin)
+    thread.page_time = std::min<Duration>(took / pages, thread.page_time + thread.page_time / 4 + 100ns);
+}
+
+uint64_t Sweeps::pages_swept(uint32_t id) const {
+  const auto found = threads_.find(id);
+  if (found == threads_.end() || !found->second.has_released || found->second.pause > 0) return 0;
+  uint64_t pages = 0;
+  for (const Sweep& sweep : found->second.sweeps) {
+    if (sweep.end >= sweep.first + kShortestSweep) pages += sweep.end - sweep.first;
+  }
+  return pages;
+}
+
+Time Sweeps::passes_by(uint32_t id) const {
+  const auto found = threads_.find(id);
+  if (found == threads_.end()) return {};
+  const Thread& thread = found->second;
+  const Duration usual = thread.page_time * std::max<int64_t>(thread.opened, kShortestSweep);
+  if (!thread.has_released || thread.pause > 0 || thread.opened == 0 || usual > kLongestPass) return {};
+  return thread.opened_at + kPatience * usual;
+}
+
+void Sweeps::on_release(uint32_t id, Time now) {
   const auto found = threads_.find(id);
   if (found == threads_.end()) return;
   Thread& thread = found->second;
+  note_pace(thread, now);
   const auto is_long = [](const Sweep& sweep) { return sweep.end >= sweep.first + kShortestSweep; };
   if (std::ranges::none_of(std::exchange(thread.sweeps, {}), is_long)) return;
   thread.has_released = true;

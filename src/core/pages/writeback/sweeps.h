@@ -11,11 +11,20 @@ namespace keyspan::pages {
 // A thread that comes back to such pages before its release is left alone, for longer each time.
 class Sweeps {
  public:
+  // Pages that stay writable behind the thread, for the row or plane that it is in.
+  static constexpr unsigned kMargin = 48;
+
   Sweeps(Holdings& holdings, Saver& saver) : holdings_(holdings), saver_(saver) {}
 
   // The thread can now write these pages. It `goes_back` if it has written some since its release.
-  void on_opened(const Fault& fault, const ExtentId& extent, const PageSet& pages, bool goes_back);
-  void on_release(uint32_t thread);
+  void on_opened(const Fault& fault, const ExtentId& extent, const PageSet& pages, bool goes_back, Time now);
+  void on_release(uint32_t thread, Time now);
+
+  // Since its release, if it is thought to write them only once.
+  uint64_t pages_swept(uint32_t thread) const;
+
+  // When the thread should be past all the pages that it can write, if it is in a fast sweep. Else long ago.
+  Time passes_by(uint32_t thread) const;
 
   void forget_thread(uint32_t thread) { threads_.erase(thread); }
   void clear() { threads_.clear(); }
@@ -33,7 +42,12 @@ class Sweeps {
     bool has_released = false;             // a sweep
     unsigned pause = 0;                    // releases of sweeps, until it is tried again
     unsigned next_pause = 4;
+    Duration page_time = 1s;  // what it usually takes to write one
+    Time opened_at;
+    unsigned opened = 0;  // pages, at its last fault
   };
+
+  static void note_pace(Thread& thread, Time now);
 
   Holdings& holdings_;
   Saver& saver_;
