@@ -318,3 +318,18 @@ def test_a_stopped_agent_does_not_keep_a_killed_program_for_good(tmp_path):
         cluster.drill("pause", 0)
         victim.kill()
         assert other("1") == 1
+
+
+@pytest.mark.parametrize("guard", ["warden", "init"])
+def test_a_runner_reports_the_loss_of_a_guard_only_after_the_undo_of_a_child(tmp_path, guard):
+    with LocalCluster(4) as cluster:
+        world = World(cluster, tmp_path)
+        id = world.set(1)
+        assert world.victim("os.fork() and time.sleep(600)") == 0
+        assert world.victim(f"semop({id}, {HOLD})") == 0
+        pid = cluster.status()["local"][VICTIM][f"{guard}_pid"]
+        with world.slow(seconds=0.1):
+            os.kill(pid, signal.SIGKILL)
+            assert world.victim.runner.wait(60) == -signal.SIGKILL
+            assert world.observer(f"semctl({id}, GETVAL)") == 1
+        assert "warden or init process died" in world.victim.errors.read_text()

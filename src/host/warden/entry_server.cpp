@@ -51,7 +51,7 @@ EntryServer::EntryServer(os::EventLoop& loop, const fs::path& run_dir, Control& 
   listener_watch_ = loop.watch(listener_.get(), EPOLLIN | EPOLLET, [this](uint32_t) { accept_runner(); });
 }
 
-EntryServer::~EntryServer() { close("the agent is stopping"); }
+EntryServer::~EntryServer() { dismiss("the agent is stopping"); }
 
 void EntryServer::welcome_waiting() {
   for (const auto& [socket, runner] : runners_) welcome(*runner);
@@ -62,6 +62,13 @@ void EntryServer::close(std::string_view why) {
   unlink(socket_path_.c_str());
   listener_watch_ = {};
   listener_ = {};
+  for (const auto& [socket, runner] : std::map(runners_)) {
+    if (!runner->welcomed) refuse(*runner, why);
+  }
+}
+
+void EntryServer::dismiss(std::string_view why) {
+  close(why);
   for (const auto& [socket, runner] : runners_) send_packet(socket, EntryPacket::Refused, why);
   runners_.clear();
 }

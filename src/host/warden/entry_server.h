@@ -28,8 +28,11 @@ class EntryServer {
   void refuse_new(std::string why) { refusal_ = std::move(why); }
   void accept_new() { refusal_.reset(); }
 
-  // Tells every runner why its program is being killed, and takes no more.
+  // The programs are being killed, so no more may start.
   void close(std::string_view why);
+
+  // Tells every runner why. It then returns, which says that all its program's descendants have ended.
+  void dismiss(std::string_view why);
 
  private:
   struct Runner {

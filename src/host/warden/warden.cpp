@@ -242,6 +242,7 @@ class Warden::Impl {
     killing_watch_ = {};
     freeze_watch_ = {};
     guards_->programs_gone = true;
+    entry_->dismiss(*why_killed_);
     hooks_.on_programs_gone(*why_killed_);
   }
 
