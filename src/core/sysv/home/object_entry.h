@@ -16,16 +16,24 @@ struct ObjectEntry {
 
   using Task = std::variant<Call, Undo>;
 
-  // An undo goes before the calls that wait, since they may have heard of that end. An expelled node's goes
-  // first of all.
-  void enqueue(const Undo& undo) {
+  auto undos() {
+    return backlog | std::views::take(undos_waiting) |
+           std::views::transform([](Task& task) -> Undo& { return std::get<Undo>(task); });
+  }
+
+  // An undo goes before the calls that wait, since they may have heard of that end. An expelled node's also
+  // goes before the undos that yield. Those came while a holder was suspected, and nobody has seen their ends
+  // yet.
+  void enqueue(Undo undo, const StepContext& context) {
     if (!object.has_list(undo) || (undo.deferred && object.semaphores().adjusted(undo).empty())) return;
-    for (Task& task : backlog | std::views::take(undos_waiting)) {
-      Undo& earlier = std::get<Undo>(task);
+    uint32_t place = 0;
+    for (Undo& earlier : undos()) {
+      place += undo.list || !earlier.yields ? 1 : 0;
       if (earlier.origin == undo.origin && (!undo.list || earlier.list == undo.list))
         earlier.deferred = undo.deferred;
     }
-    backlog.emplace(std::next(backlog.begin(), undo.list ? undos_waiting : 0), undo);
+    undo.yields = undo.list && object.has_suspected_holder(context);
+    backlog.emplace(std::next(backlog.begin(), place), undo);
     ++undos_waiting;
   }
 

@@ -61,14 +61,15 @@ class ObjectTable {
     apply(*entry, from, update, context);
   }
 
-  // Confirmed at once, even if a set must put it off: no later call can pass it there.
+  // Confirmed at once, even if a set must put it off: no later call can pass it there. But while an
+  // expulsion still could, the end must stay unseen.
   void undo(const Origin& from, const EndUndo& end, const StepContext& context) {
     const Undo undo{from, end.list, end.pid, end.deferred};
     for_each([&](Entry& entry) {
-      entry.enqueue(undo);
+      entry.enqueue(undo, context);
       drain(entry, context);
     });
-    confirm({from, end.call, 0, true}, context);
+    confirm_end(undo, end.call, context);
   }
 
   void hear(const Origin& from, const Recounted& answer, const StepContext& context) {
@@ -108,7 +109,7 @@ class ObjectTable {
         entry.object.set_standing(origin, standing, context);
       }
       if constexpr (kIsSet) {
-        if (expelled) entry.enqueue({origin, std::nullopt});
+        if (expelled) entry.enqueue({origin, std::nullopt}, context);
       }
       drain(entry, context);
     });
@@ -318,6 +319,25 @@ class ObjectTable {
     context.tell(owed.to, owed.call, Done{owed.value, {}, std::nullopt});
   }
 
+  void confirm_end(const Undo& undo, CallId end, const StepContext& context) {
+    for (auto& [id, entry] : entries_) {
+      for (Undo& waiting : entry.undos()) {
+        if (waiting.yields && waiting.owed == 0 && waiting.origin == undo.origin &&
+            waiting.list == undo.list) {
+          KS_PROBE("sysv: an end waits for a suspected holder");
+          waiting.owed = end;
+          return;
+        }
+      }
+    }
+    confirm({undo.origin, end, 0, true}, context);
+  }
+
+  void stop_yielding(Undo& undo, const StepContext& context) {
+    undo.yields = false;
+    if (undo.owed != 0) confirm_end(undo, std::exchange(undo.owed, 0), context);
+  }
+
   void pay(Entry& entry, const StepContext& context) {
     for (const SemaphoreSet::Owed& owed : entry.object.take_due()) confirm(owed, context);
   }
@@ -362,10 +382,11 @@ class ObjectTable {
       } else if constexpr (!kIsSet) {
         return;
       } else if (call == nullptr) {
-        const Undo& undo = std::get<Undo>(*task);
+        Undo& undo = std::get<Undo>(*task);
         if (!object.commutes(undo) || object.holds_up(undo, context)) return;
         object.apply_one(undo, context);
         if (object.has_list(undo)) continue;
+        stop_yielding(undo, context);
         --entry.undos_waiting;
       } else {
         may_sleep &= !object.needs_several_groups(*call);
@@ -389,7 +410,12 @@ class ObjectTable {
     wake_senders(entry, context);  // before an interrupted one fails
     run_backlog(entry, context);
     wake_senders(entry, context);
-    if constexpr (kIsSet) pay(entry, context);
+    if constexpr (kIsSet) {
+      if (entry.undos_waiting > 0 && (entry.removed || !object.has_suspected_holder(context))) {
+        for (Undo& undo : entry.undos()) stop_yielding(undo, context);
+      }
+      pay(entry, context);
+    }
     if constexpr (kIsSegment) entry.removed = object.abandoned();
     entry.charge(context);
     if (!entry.removed) return;

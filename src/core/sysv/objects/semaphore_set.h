@@ -62,6 +62,7 @@ class SemaphoreSet final : public WaitingRoom {
   bool holds_up(const Call& call, const StepContext& context) const;
   bool holds_up(const Undo& undo, const StepContext& context) const;
 
+  bool has_suspected_holder(const StepContext& context) const;
   bool would_succeed(const Call& semop) const;
 
   // A semop, or a semctl that only sets have.

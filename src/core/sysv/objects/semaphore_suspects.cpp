@@ -35,8 +35,12 @@ bool SemaphoreSet::suspect_could_serve(const Call& blocked, const StepContext& c
 // If the suspect is expelled, its undo goes first.
 bool SemaphoreSet::holds_up(const Undo& undo, const StepContext& context) const {
   return undo.deferred ||
-         (undo.list && has_list(undo) && !context.suspects.empty() &&
-          suspect_holds_around(ops_to_undo(undo), undo.origin, context) && depends_on_order(undo));
+         (undo.yields && has_list(undo) && suspect_holds_around(ops_to_undo(undo), undo.origin, context) &&
+          depends_on_order(undo));
+}
+
+bool SemaphoreSet::has_suspected_holder(const StepContext& context) const {
+  return suspect_holds(kAnySemaphore, {}, context);
 }
 
 // A node that asks is alive, whatever the council thinks.

@@ -28,6 +28,14 @@ class Suspects : public testing::Test {
     declare(node, Standing::Suspected);
   }
 
+  // Becomes true when the kernel lets the process go.
+  const bool& kill(Thread& thread) {
+    c.kill(thread, [&is_seen = seen.emplace_back()] { is_seen = true; });
+    c.settle();
+    return seen.back();
+  }
+
+  std::deque<bool> seen;
   TestCluster c;
   int32_t set = make(c, Kind::Set, 1);
 };
@@ -52,12 +60,60 @@ TEST_F(Suspects, ACrashedHoldersUndoGoesBeforeThatOfALaterExit) {
     Thread& giver = semop(2, +1);
     semop(crashed, -1);
     crash(crashed);
-    c.exit(giver);
-    c.settle();
+    const bool& is_seen = kill(giver);
+    EXPECT_FALSE(is_seen);  // the suspect may only be cut off, and still run
     EXPECT_TRUE(c.node(2).caller.settled());
     declare(crashed, Standing::Expelled);
+    EXPECT_TRUE(is_seen);
     EXPECT_EQ(semctl(GETVAL).value(), 0);
   }
+}
+
+TEST_F(Suspects, AnEndBehindAnOfferGoesBeforeThatOfAMachineThatCrashedLater) {
+  const Thread& giver = semop(3, +1);
+  Thread& taker = semop(2, -1);
+  semop(3, -1);
+  c.node(3).silent = true;
+  semop(0, +1, 0);
+  EXPECT_TRUE(kill(taker));
+  crash(3);
+  declare(3, Standing::Expelled);
+  EXPECT_EQ(semctl(GETPID).value(), giver.subject.pid);
+}
+
+// If the giver's undo went first, it would be clamped away.
+TEST_F(Suspects, AnEndBehindAnAnnouncedOneGoesBeforeThatOfAMachineThatCrashedLater) {
+  semop(3, +1);
+  Thread& taker = semop(2, -1);
+  Thread& pinner = semop(1, +1);
+  semop(0, -1, 0);
+  c.node(1).caller.announce_end(pinner.subject.undo, pinner.subject.pid, [] {});
+  c.settle();
+  EXPECT_TRUE(kill(taker));
+  crash(3);
+  declare(3, Standing::Expelled);
+  c.exit(pinner);
+  EXPECT_EQ(semctl(GETVAL).value(), 0);
+}
+
+TEST_F(Suspects, AnEndThatWaitsOnSeveralSetsIsSeenWhenTheLastSuspicionEnds) {
+  const int32_t first = set;
+  int32_t second = 0;
+  do {
+    second = make(c, Kind::Set, 1);
+  } while (shard_of_id(c.settings, second) != shard_of_id(c.settings, first));
+  Thread& giver = c.spawn(2);
+  for (const int holder : {1, 3}) {
+    set = holder == 1 ? first : second;
+    semop(giver, +1);
+    semop(holder, -1);
+    crash(holder);
+  }
+  const bool& is_seen = kill(giver);
+  declare(1, Standing::Expelled);
+  EXPECT_FALSE(is_seen);
+  declare(3, Standing::Trusted);
+  EXPECT_TRUE(is_seen);
 }
 
 TEST_F(Suspects, AWaitForZeroThatFollowsAnEndMissesTheZeroThatItPassedThrough) {

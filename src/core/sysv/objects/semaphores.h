@@ -25,8 +25,10 @@ struct Undo {
   std::optional<UndoList> list;
   int32_t pid = 0;        // with a list
   bool deferred = false;  // as in EndUndo
+  bool yields = false;    // to the undo of a node that is expelled while it waits
+  CallId owed = 0;        // an EndUndo, to be confirmed when it no longer yields
 
-  KS_FIELDS(origin, list, pid, deferred)
+  KS_FIELDS(origin, list, pid, deferred, yields, owed)
 };
 
 using ListName = std::pair<Origin, UndoList>;
