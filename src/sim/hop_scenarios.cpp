@@ -185,7 +185,7 @@ void calls_take_three_hops(Simulation& sim) {
   }
 }
 
-// Waker to head, head to sleeper, sleeper to the whole chain, and back. A lock needs no claim first.
+// Waker to head, head to sleeper, sleeper to the whole chain, and back. A lock needs no claim first, unless its sleeper has been silent for long.
 void hand_over_takes_four_hops(Simulation& sim) {
   const auto copies = static_cast<uint8_t>(sim.random().one_of({2, 3}));
   Course s(sim, 64, copies);
@@ -205,7 +205,12 @@ void hand_over_takes_four_hops(Simulation& sim) {
   s.expect(hops(receive(queue, 0), send(queue, 1, "text"), 4).back() == 4);
   const std::vector<int64_t> posts = hops(operate(set, op(0, -1)), operate(set, op(0, 1)), 4);
   s.expect(posts[2] == 4 && posts[3] == 4);
-  s.expect(hops(operate(set, op(0, -1, SEM_UNDO)), operate(set, op(0, 1)), 1).back() <= 1 + copies);
+  const sysv::Request lock = operate(set, op(0, -1, SEM_UNDO));
+  s.expect(hops(lock, operate(set, op(0, 1)), 1).back() == 4);
+  const Stage::Answer woken = s.begin(sleeper, lock);
+  sim.run_for(5 * kHop);
+  s.begin(waker, operate(set, op(0, 1)));
+  s.expect(s.hops_of([&] { s.finish(woken); }) <= 1 + copies);
 }
 
 void private_objects_start_near_and_end_up_even(Simulation& sim) {

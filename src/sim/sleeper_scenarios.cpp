@@ -80,19 +80,50 @@ void interrupted_call_happened_or_did_not(Simulation& sim) {
   s.expect(s.call(sender, receive(queue, 0, IPC_NOWAIT)).value == (interrupted ? 4 : -ENOMSG));
 }
 
-// The lock goes to a sleeper that is already dead. That may delay others, but only until the expulsion.
+// The lock goes to a sleeper that has died since its node spoke, a moment ago. That may delay others, but only until the expulsion.
 void firm_offer_to_a_dead_node_is_taken_back(Simulation& sim) {
   Stage s(sim);
   Process &dead = s.stranger(), &live = s.stranger(), &poster = s.stranger();
   const auto set = static_cast<int32_t>(s.call(poster, get(sysv::Kind::Set, IPC_PRIVATE, 2, kCreate)).value);
-  s.begin_to_sleep(dead, operate(set, op(0, -1, SEM_UNDO)));
-  const Stage::Answer answer = s.begin_to_sleep(live, operate(set, op(0, -1, SEM_UNDO)));
+  for (Process* each : {&dead, &live}) s.call(*each, get_value(set, 0));  // opens their paths
+  s.begin(dead, operate(set, op(0, -1, SEM_UNDO)));
+  sim.run_for(10ms);
+  const Stage::Answer answer = s.begin(live, operate(set, op(0, -1, SEM_UNDO)));
+  sim.run_for(10ms);
   s.faults.crash(machine_of(dead));
   const Instant deadline = sim.now() + s.cluster.map().settings.lease + 500ms;
   s.call(poster, operate(set, op(0, 1)));
   s.expect(s.call(poster, operate(set, op(1, 1))).value == 0 && !s.is_expelled(dead));
   s.expect(s.call(poster, get_value(set, 1)).value == 1 && s.finish(answer).value == 0);
-  s.expect(sim.now() < deadline && s.call(poster, get_value(set, 0)).value == 0);
+  s.expect(s.is_expelled(dead) && sim.now() < deadline && s.call(poster, get_value(set, 0)).value == 0);
+}
+
+// Its turn comes long before its node is suspected.
+void lock_passes_a_dead_sleeper(Simulation& sim) {
+  Stage s(sim);
+  Process &dead = s.stranger(), &holder = s.stranger();
+  const auto set = static_cast<int32_t>(s.call(holder, get(sysv::Kind::Set, IPC_PRIVATE, 2, kCreate)).value);
+  const int idiom = sim.random().one_of({0, 1, 2});
+  const auto change = [&](int by) {
+    if (idiom == 0) return operate(set, op(0, by, SEM_UNDO));
+    if (idiom == 1) return operate(set, Ops{op(0, by, SEM_UNDO), op(1, by, SEM_UNDO)});
+    return operate(set, by < 0 ? Ops{op(0, 0), op(0, 1, SEM_UNDO)} : Ops{op(0, -1, SEM_UNDO)});
+  };
+  if (idiom != 2) s.call(holder, operate(set, Ops{op(0, 1), op(1, 1)}));
+  s.call(holder, change(-1));
+  const int place = sim.random().one_of({0, 1, 2, 3, 4});
+  std::vector<std::pair<Process*, Stage::Answer>> line;
+  for (int i = 0; i < 6; ++i) {
+    if (i == place) s.begin_to_sleep(dead, change(-1));
+    Process& live = s.spawn(machine_of(holder));
+    line.emplace_back(&live, s.begin_to_sleep(live, change(-1)));
+  }
+  s.faults.crash(machine_of(dead));
+  const Instant deadline = sim.now() + 500ms;
+  s.call(holder, change(+1));
+  for (const auto& [live, answer] : line)
+    s.expect(s.finish(answer).value == 0 && s.call(*live, change(+1)).value == 0);
+  s.expect(sim.now() < deadline);
 }
 
 // The head shows an offer that its tail never hears of, and dies. The claim must take nothing under the next
@@ -124,6 +155,7 @@ std::vector<Scenario> sleeper_scenarios() {
       {"newcomer-cannot-steal-an-offer", newcomer_cannot_steal_an_offer},
       {"removal-awards-open-offers", removal_awards_open_offers},
       {"interrupted-call-happened-or-did-not", interrupted_call_happened_or_did_not},
+      {"lock-passes-a-dead-sleeper", lock_passes_a_dead_sleeper},
       {"firm-offer-to-a-dead-node-is-taken-back", firm_offer_to_a_dead_node_is_taken_back},
       {"previewed-offer-dies-with-its-head", previewed_offer_dies_with_its_head},
   };

@@ -108,6 +108,7 @@ struct Update {
     Decline,   // the node is frozen, so make no more until Resume
     Resume,    // for all its calls on the object
     Withdraw,  // the thread is dead or stopped
+    Alive,     // answers an AskAlive
   };
 
   Kind kind = Kind::Set;
@@ -264,6 +265,11 @@ struct Offer {
   KS_FIELDS(id, firm, counted, assured)
 };
 
+// The sleeper may be offered a lock next. Only a node that has just answered gets a firm offer.
+struct AskAlive {
+  KS_NO_FIELDS
+};
+
 // The call has done nothing, and is to be sent again; see Expiry.
 struct Expired {
   WallTime now;
@@ -352,7 +358,7 @@ struct Crowded {
 };
 
 struct Notice {
-  using Body = std::variant<Done, Offer, NeedPermit, Verdict, Tally, std::vector<ObjectStatus>, Crowded,
+  using Body = std::variant<Done, Offer, AskAlive, NeedPermit, Verdict, Tally, std::vector<ObjectStatus>, Crowded,
                             AskAttachers, Free, Removed, AskRecount, Sweep, Remind, Reminder, SpaceConfig,
                             NeedMemory, MemoryLoan, Expired, LoanNotice>;
 

@@ -282,6 +282,7 @@ void Caller::on_notice(ShardId shard, const Bytes& notice) {
   std::visit(Overloaded{
                  [&](Done& done) { on_done(call, std::move(done)); },
                  [&](Offer& offer) { on_offer(call, offer); },
+                 [&](AskAlive&) { on_probe(call); },
                  [&](Expired& expired) { on_expired(call, expired); },
                  [&](Removed&) { finish(call, {-EIDRM, {}, {}}); },
                  [&](NeedPermit& need) { on_permit_needed(call, std::move(need)); },
@@ -322,6 +323,11 @@ void Caller::on_offer(CallId call, const Offer& offer) {
     declined_.emplace(calls_.at(call).kind, calls_.at(call).object);
     update(call, calls_.at(call), Update::Verb::Decline);
   }
+}
+
+void Caller::on_probe(CallId call) {
+  Pending& pending = calls_.at(call);
+  if (pending.shard && !std::exchange(pending.probed, true)) update(call, pending, Update::Verb::Alive);
 }
 
 // A frozen node sends it again too, since the call was made before the freeze.

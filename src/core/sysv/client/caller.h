@@ -179,6 +179,7 @@ class Caller final : public ShardClient {
     std::optional<ShardId> shard;  // the one that owes it a notice
     int interrupted = 0;
     OfferId offer;                   // the last one answered
+    bool probed = false;
     bool assured = false;            // that offer is
     std::optional<Expiry> expiry;    // also times the calls that carry none
     std::optional<Invoke> expiring;  // as last sent, if it does
@@ -216,6 +217,7 @@ class Caller final : public ShardClient {
 
   void on_done(CallId call, Done done);
   void on_offer(CallId call, const Offer& offer);
+  void on_probe(CallId call);
   void on_expired(CallId call, const Expired& expired);
   void check_after_wait(const Invoke& invoke);
   bool claim(CallId call);  // its last offer; false if it is withdrawn instead

@@ -305,6 +305,7 @@ class ObjectTable {
     if constexpr (kIsSet) {
       const size_t doubts = entry.object.doubts();
       entry.object.update(from, update, context);
+      if (update.verb == Update::Verb::Alive) return;
       if (update.verb == Update::Verb::Claim && entry.object.doubts() == doubts) return pay(entry, context);
     } else if constexpr (!kIsSegment) {
       entry.object.update(from, update, context);

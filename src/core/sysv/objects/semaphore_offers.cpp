@@ -17,6 +17,18 @@ constexpr size_t kMaxLog = 4096;
 // longer.
 constexpr size_t kMostAssured = 384;
 
+// A firm offer saves a hop, but one to a dead node holds the lock until its expulsion. So it needs word from
+// that node within so many turns.
+constexpr int kTurnsAhead = 2;
+
+constexpr int kMostPassedOver = 16;  // in one look for the next sleepers
+
+// Whether its process's end would take it all back.
+bool is_undoable(std::span<const SemOp> ops) {
+  return alters(ops) &&
+         std::ranges::all_of(ops, [](const SemOp& op) { return op.change == 0 || (op.flags & SEM_UNDO) != 0; });
+}
+
 }  // namespace
 
 bool concerns_one_semaphore(const Control& control) {
@@ -139,13 +151,40 @@ void SemaphoreSet::offer(Ticket ticket, int error, const StepContext& context) {
   // A counted sleeper's offer is never firm, since a frozen node keeps it unanswered.
   const bool is_certain = error == 0 && (log.empty() || peer) && !chosen.counted &&
                           !KS_BAD_LUCK_IN(context.step, "sysv: a semop's offer takes the long way");
-  if (is_certain && log.empty() && leaves_no_trace(ops)) {
+  if (is_certain && has_just_spoken(chosen, context) && log.empty() && leaves_no_trace(ops)) {
     make_offer(chosen, Firmness::Firm, context);
   } else {
     const bool is_assured = is_certain && (log.empty() || sleepers().size() <= kMostAssured);
     make_offer(chosen, is_assured ? Firmness::Assured : Firmness::Open, context);
   }
   log.push_back({ticket, error, std::nullopt, peer ? chosen.offer.id.number : 0});
+}
+
+void SemaphoreSet::visit_next(Line line, const StepContext& context,
+                              absl::FunctionRef<void(Ticket)> visit) const {
+  int turns = 0;
+  int passed_over = 0;
+  for (auto next = lines_.lower_bound({line, 0});
+       next != lines_.end() && next->first == line && turns < kTurnsAhead && passed_over < kMostPassedOver;
+       ++next) {
+    const bool has_turn = available(sleepers().at(next->second), context);
+    ++(has_turn ? turns : passed_over);
+    if (has_turn) visit(next->second);
+  }
+}
+
+// In a short line, the call itself is the node's word.
+void SemaphoreSet::note_arrival(Ticket ticket, const StepContext& context) {
+  visit_next(waits_.at(ticket).line, context, [&](Ticket next) {
+    if (next == ticket) sleeper(ticket).alive_at = context.step.moment;
+  });
+}
+
+void SemaphoreSet::probe_next(Line line, const StepContext& context) {
+  visit_next(line, context, [&](Ticket ticket) {
+    Sleeper& next = sleeper(ticket);
+    if (!next.counted && is_undoable(ops_of(next.call))) probe(next, context);
+  });
 }
 
 void SemaphoreSet::offer_zero(Ticket ticket, const StepContext& context) {
@@ -206,11 +245,10 @@ bool SemaphoreSet::leaves_no_trace(std::span<const SemOp> ops) const {
   auto occupied = [&](Line line) { return first_in(line, 0).has_value(); };
   auto traceless = [&](const SemOp& op) {
     if (op.change == 0) return true;
-    if ((op.flags & SEM_UNDO) == 0) return false;
     if (op.change > 0) return !occupied({op.number, Need::Increase}) && !may_overflow(op.number);
     return !occupied({op.number, Need::Zero}) && !occupied({op.number, Need::ZeroToAlter});
   };
-  return alters(ops) && std::ranges::all_of(ops, traceless) && !occupied({0, Need::Zeros}) &&
+  return is_undoable(ops) && std::ranges::all_of(ops, traceless) && !occupied({0, Need::Zeros}) &&
          !occupied({0, Need::Anything});
 }
 

@@ -129,6 +129,7 @@ void SemaphoreSet::operate(Call call, const StepContext& context) {
     const Ticket ticket = add_sleeper(std::move(call), context);
     join_convoy(ticket);
     line_up(ticket, *attempt.blocked_at);
+    note_arrival(ticket, context);
     return end_if_interrupted(ticket, context);
   }
 
@@ -368,14 +369,18 @@ bool SemaphoreSet::try_sleeper(Ticket ticket, const StepContext& context) {
     leave_convoy(ticket);
     return false;
   }
+  const Line line = waits_.at(ticket).line;
   const Semaphores::Attempt attempt = semaphores_.attempt(tried.call);
   if (attempt.blocked_at) {
     line_up(ticket, *attempt.blocked_at);
+    if (const Line other = waits_.at(ticket).line; other != line) probe_next(other, context);
     return false;
   }
   leave_convoy(ticket);
   step_out(ticket);
+  const bool is_first = log_of(ops_of(tried.call).front().number) == nullptr;
   offer(ticket, attempt.error, context);
+  if (is_first) probe_next(line, context);
   return attempt.applied();
 }
 

@@ -175,6 +175,9 @@ class SemaphoreSet final : public WaitingRoom {
   const Log* log_of(uint16_t number) const;
   void record(const Call& call, const StepContext& context);
   void offer(Ticket ticket, int error, const StepContext& context);
+  void visit_next(Line line, const StepContext& context, absl::FunctionRef<void(Ticket)> visit) const;
+  void note_arrival(Ticket ticket, const StepContext& context);
+  void probe_next(Line line, const StepContext& context);
   void offer_zero(Ticket ticket, const StepContext& context);
   void close_zero_offer(Ticket ticket, const StepContext& context);
   bool has_only_lone_takes(uint16_t number) const;

@@ -37,6 +37,9 @@ void WaitingRoom::update(const Origin& from, const Update& update, const StepCon
       asked.call.interrupted = is_blocked_in_semop(asked, context) ? EINTR : kNeverSlept;
       if (set_back(asked, Stage::Gone)) return on_lapse(context);
       return end_if_interrupted(ticket, context);
+    case Update::Verb::Alive:
+      asked.alive_at = context.step.moment;
+      return;
     case Update::Verb::Resume:
       return;
   }
@@ -161,6 +164,22 @@ void WaitingRoom::make_offer(Sleeper& sleeper, Firmness firmness, const StepCont
       {context.step.map_version, next_ticket()}, firm, sleeper.counted, firmness == Firmness::Assured};
   if (firm) return context.tell(sleeper.call.from, sleeper.call.id, sleeper.offer);
   context.step.notify_early(sleeper.call.from, encode_notice({sleeper.call.id, sleeper.offer}));
+}
+
+// After a longer time, one more hop costs little.
+bool WaitingRoom::has_just_spoken(const Sleeper& sleeper, const StepContext& context) {
+  constexpr Duration kShortest = 50ms;
+  constexpr int kRoundTrips = 4;
+  if (!sleeper.alive_at) return false;
+  const Moment asked = sleeper.probed_at.value_or(*sleeper.alive_at);
+  return asked.epoch == sleeper.alive_at->epoch &&
+         context.step.moment.is_within(kShortest + kRoundTrips * (sleeper.alive_at->time - asked.time), *sleeper.alive_at);
+}
+
+void WaitingRoom::probe(Sleeper& sleeper, const StepContext& context) {
+  if (sleeper.alive_at || sleeper.probed_at) return;
+  sleeper.probed_at = context.step.moment;
+  context.step.notify_early(sleeper.call.from, encode_notice({sleeper.call.id, AskAlive{}}));
 }
 
 WaitingRoom::Sleeper WaitingRoom::remove_sleeper(Ticket ticket) {

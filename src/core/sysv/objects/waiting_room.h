@@ -44,9 +44,11 @@ class WaitingRoom {
     // By GETNCNT or GETZCNT. Until then no call can tell that it has begun, so it may be passed over while
     // its node is frozen or suspected. From then on it may not.
     bool counted = false;
+    std::optional<Moment> alive_at;  // its node's latest word, if it came when the sleeper was next in line
+    std::optional<Moment> probed_at;
 
     bool has_offer() const { return stage == Stage::Offered || stage == Stage::Claimed; }
-    KS_FIELDS(call, since, stage, offer, counted)
+    KS_FIELDS(call, since, stage, offer, counted, alive_at, probed_at)
   };
 
   ~WaitingRoom() = default;
@@ -89,6 +91,8 @@ class WaitingRoom {
   Ticket add_sleeper(Call call, const StepContext& context);
   Sleeper remove_sleeper(Ticket ticket);
   void make_offer(Sleeper& sleeper, Firmness firmness, const StepContext& context);
+  static bool has_just_spoken(const Sleeper& sleeper, const StepContext& context);
+  static void probe(Sleeper& sleeper, const StepContext& context);
   void finish(Ticket ticket, int64_t value, Bytes data, const StepContext& context);
 
   // At once if it is gone, and otherwise at release_interrupted. One that is being passed over stays until
