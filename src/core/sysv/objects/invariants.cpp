@@ -38,7 +38,7 @@ void Semaphores::check_invariants() const {
   KS_CHECK(lists_charged == lists_.size());
   for (size_t number = 0; number < size(); ++number) {
     KS_CHECK(values_[number] <= kMaxSemaphoreValue);
-    const Exposure known = exposure(number, {});
+    const Exposure known = exposure(number);
     KS_CHECK(known.rise == sums[number].rise && known.fall == sums[number].fall);
   }
 }

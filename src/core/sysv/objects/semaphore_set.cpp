@@ -269,7 +269,7 @@ bool SemaphoreSet::may_end_some(Line line) const {
 bool SemaphoreSet::may_overflow(uint16_t number) const {
   const auto stake = stakes_.find(number);
   if (stake == stakes_.end() || stake->second.most_posted == 0) return false;
-  const int64_t height = std::max<int64_t>(semaphores_.value(number), semaphores_.exposure(number, {}).fall);
+  const int64_t height = std::max<int64_t>(semaphores_.value(number), semaphores_.exposure(number).fall);
   return height + stake->second.most_posted > kMaxSemaphoreValue;
 }
 

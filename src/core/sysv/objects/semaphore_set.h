@@ -189,6 +189,8 @@ class SemaphoreSet final : public WaitingRoom {
   void decide_again(SemaphoreGroups::Id group, size_t kept, const StepContext& context);
 
   // In semaphore_suspects.cpp.
+  using Suspects = std::span<const Origin>;
+  bool stays_blocked(std::span<const SemOp> ops, Suspects suspects) const;
   bool awaits_suspect(const Call& call, const StepContext& context) const;
   bool awaits_suspect(const Call& call, const Control& control, const StepContext& context) const;
   bool suspect_could_serve(const Call& blocked, const StepContext& context) const override;
@@ -196,13 +198,13 @@ class SemaphoreSet final : public WaitingRoom {
   bool suspect_holds_around(std::span<const SemOp> ops, const Origin& asker,
                             const StepContext& context) const;
   int64_t value_before(std::span<const SemOp> ops, size_t index) const;
-  bool depends_on_ends(const Call& call) const;
-  bool sleep_depends_on_ends(std::span<const SemOp> ops, const ListName& own) const;
+  bool depends_on_ends(const Call& call, Suspects suspects) const;
+  bool sleep_depends_on_ends(std::span<const SemOp> ops, Suspects suspects) const;
   void visit_groups(std::span<const SemOp> ops, absl::FunctionRef<void(uint16_t number)> visit) const;
-  bool waking_depends_on_ends(std::span<const SemOp> ops, const ListName& own) const;
+  bool waking_depends_on_ends(std::span<const SemOp> ops, Suspects suspects) const;
   bool is_fragile(uint16_t number, int64_t before, int64_t change, Exposure exposure) const;
   std::vector<SemOp> ops_to_undo(const Undo& undo) const;
-  bool depends_on_order(const Undo& undo) const;
+  bool depends_on_order(const Undo& undo, Suspects suspects) const;
 
   Semaphores semaphores_;
   int64_t otime_ = 0;

@@ -18,6 +18,13 @@ bool may_wait(const SemOp& op, const Call& call) {
   return (op.flags & IPC_NOWAIT) == 0 && call.interrupted == 0;
 }
 
+// A node that asks is alive, whatever the council thinks.
+std::vector<Origin> suspects_besides(const Origin& asker, const StepContext& context) {
+  std::vector<Origin> others(context.suspects.begin(), context.suspects.end());
+  std::erase(others, asker);
+  return others;
+}
+
 }  // namespace
 
 bool SemaphoreSet::awaits_suspect(const Call& call, const StepContext& context) const {
@@ -25,25 +32,24 @@ bool SemaphoreSet::awaits_suspect(const Call& call, const StepContext& context) 
   if (const auto* control = std::get_if<Control>(&call.request))
     return awaits_suspect(call, *control, context);
   return refusal(call) == 0 && suspect_holds_around(ops_of(call), call.from, context) &&
-         depends_on_ends(call);
+         depends_on_ends(call, suspects_besides(call.from, context));
 }
 
 bool SemaphoreSet::suspect_could_serve(const Call& blocked, const StepContext& context) const {
-  return suspect_holds_around(ops_of(blocked), blocked.from, context);
+  return suspect_holds_around(ops_of(blocked), blocked.from, context) && !stays_blocked(ops_of(blocked), suspects_besides(blocked.from, context));
 }
 
 // If the suspect is expelled, its undo goes first.
 bool SemaphoreSet::holds_up(const Undo& undo, const StepContext& context) const {
   return undo.deferred ||
          (undo.yields && has_list(undo) && suspect_holds_around(ops_to_undo(undo), undo.origin, context) &&
-          depends_on_order(undo));
+          depends_on_order(undo, suspects_besides(undo.origin, context)));
 }
 
 bool SemaphoreSet::has_suspected_holder(const StepContext& context) const {
   return suspect_holds(kAnySemaphore, {}, context);
 }
 
-// A node that asks is alive, whatever the council thinks.
 bool SemaphoreSet::suspect_holds(Semaphores::Selection numbers, const Origin& asker,
                                  const StepContext& context) const {
   return std::ranges::any_of(context.suspects, [&](const Origin& suspect) {
@@ -97,32 +103,44 @@ int64_t SemaphoreSet::value_before(std::span<const SemOp> ops, size_t index) con
   return value;
 }
 
-bool SemaphoreSet::depends_on_ends(const Call& call) const {
+bool SemaphoreSet::depends_on_ends(const Call& call, Suspects suspects) const {
   const std::span<const SemOp> ops = ops_of(call);
-  const ListName own{call.from, call.subject.undo};
   bool exposed = false;
   bool fragile = false;
   bool fails = false;
   for (size_t index = 0; index < ops.size() && !fails; ++index) {
     const SemOp& op = ops[index];
     const int64_t before = value_before(ops, index);
-    const Exposure exposure = semaphores_.exposure(op.number, own);
-    if (blocks(op, before) && may_wait(op, call)) return sleep_depends_on_ends(ops, own);
+    const Exposure exposure = semaphores_.exposure(op.number, suspects);
+    if (blocks(op, before) && may_wait(op, call)) return sleep_depends_on_ends(ops, suspects);
+    if (stays_blocked(ops, suspects)) return false;
     fails = blocks(op, before) || before + op.change > kMaxSemaphoreValue;
     exposed |= exposure.any();
     fragile |= exposure.any() && (fails || is_fragile(op.number, before, op.change, exposure));
   }
-  return fragile || (fails && exposed) || waking_depends_on_ends(ops, own);
+  return fragile || (fails && exposed) || waking_depends_on_ends(ops, suspects);
+}
+
+// Whether it is a lone op that no undo of theirs could let through, even by way of another sleeper.
+bool SemaphoreSet::stays_blocked(std::span<const SemOp> ops, Suspects suspects) const {
+  const SemOp& op = ops.front();
+  if (ops.size() > 1 || op.change > 0) return false;
+  const auto found = stakes_.find(op.number);
+  const Stake stake = found == stakes_.end() ? Stake() : found->second;
+  const Exposure exposure = semaphores_.exposure(op.number, suspects);
+  const int64_t value = semaphores_.value(op.number);
+  return op.change == 0 ? stake.takes == 0 && value > exposure.fall
+                        : stake.most_posted == 0 && value + exposure.rise + op.change < 0;
 }
 
 // A call that began after some ends must not be served by a state that they only passed through. There are
 // such states between opposite undos, before a counted sleeper has enough, and between two sleepers' turns,
 // which only a wait for zero can see.
-bool SemaphoreSet::sleep_depends_on_ends(std::span<const SemOp> ops, const ListName& own) const {
+bool SemaphoreSet::sleep_depends_on_ends(std::span<const SemOp> ops, Suspects suspects) const {
   Exposure sum;
   bool has_movers = false;
   visit_groups(ops, [&](uint16_t number) {
-    const Exposure exposure = semaphores_.exposure(number, own);
+    const Exposure exposure = semaphores_.exposure(number, suspects);
     sum = {sum.rise + exposure.rise, sum.fall + exposure.fall};
     const auto stake = stakes_.find(number);
     has_movers |= stake != stakes_.end() && (stake->second.takes > 0 || stake->second.most_posted > 0);
@@ -154,11 +172,11 @@ bool SemaphoreSet::is_fragile(uint16_t number, int64_t before, int64_t change, E
 
 // The outcome depends on a sleeper if some undo could keep it from being served. If the undo could only have
 // served it sooner, it is as if it had called a little later, unless a count has shown that it did not.
-bool SemaphoreSet::waking_depends_on_ends(std::span<const SemOp> ops, const ListName& own) const {
+bool SemaphoreSet::waking_depends_on_ends(std::span<const SemOp> ops, Suspects suspects) const {
   bool depends = false;
   const auto consider = [&](uint16_t number) {
     const auto found = stakes_.find(number);
-    const Exposure exposure = semaphores_.exposure(number, own);
+    const Exposure exposure = semaphores_.exposure(number, suspects);
     if (found == stakes_.end() || !exposure.any()) return;
     const Stake& stake = found->second;
     const int64_t value = semaphores_.value(number);
@@ -179,15 +197,14 @@ std::vector<SemOp> SemaphoreSet::ops_to_undo(const Undo& undo) const {
 }
 
 // A sleeper may have called after both ends, even if their own node has put them in order.
-bool SemaphoreSet::depends_on_order(const Undo& undo) const {
-  const ListName own = semaphores_.name_of(undo);
+bool SemaphoreSet::depends_on_order(const Undo& undo, Suspects suspects) const {
   const std::vector<SemOp> ops = ops_to_undo(undo);
   const auto meets_opposite = [&](const SemOp& op) {
-    const Exposure exposure = semaphores_.exposure(op.number, own);
+    const Exposure exposure = semaphores_.exposure(op.number, suspects);
     return (op.change > 0 ? exposure.fall : exposure.rise) > 0 &&
            is_fragile(op.number, semaphores_.value(op.number), op.change, exposure);
   };
-  return std::ranges::any_of(ops, meets_opposite) || waking_depends_on_ends(ops, own);
+  return std::ranges::any_of(ops, meets_opposite) || waking_depends_on_ends(ops, suspects);
 }
 
 }  // namespace keyspan::sysv

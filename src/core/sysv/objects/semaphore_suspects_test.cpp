@@ -148,6 +148,45 @@ TEST_F(Suspects, ASilentHolderDelaysOnlyWhatItsEndCouldChange) {
   EXPECT_EQ(attempt.value(), 0);
 }
 
+TEST_F(Suspects, AFailureThatNoUndoOfTheirsCouldAvertComesAtOnce) {
+  semctl(SETVAL, 2);
+  semop(1, -1);
+  semop(1, +1);
+  crash(1);
+  for (const int16_t change : {-4, 0}) {
+    EXPECT_EQ(semop(2, change, IPC_NOWAIT).value(), -EAGAIN);
+    Thread& timed = semop(2, change);
+    c.interrupt(timed, EAGAIN);
+    c.settle();
+    EXPECT_EQ(timed.value(), -EAGAIN);
+  }
+  EXPECT_EQ(semop(2, -3, IPC_NOWAIT).value(), kBlocked);
+}
+
+TEST_F(Suspects, TheAdjustmentsOfLivingNodesDelayNothing) {
+  semop(2, +3);
+  semop(1, -1);
+  crash(1);
+  EXPECT_EQ(semop(3, -1).value(), 0);
+  EXPECT_EQ(semop(3, +1).value(), 0);
+}
+
+TEST_F(Suspects, ALockPassesASleeperThatWasSilentAheadOfItsTurn) {
+  std::vector<Thread*> line;
+  for (const int node : {2, 3, 2, 1, 3}) line.push_back(&semop(node, -1));
+  c.node(1).silent = true;
+  semop(0, +1, 0);
+  for (int turn = 0; turn < 3; ++turn) semop(*line[turn], +1);
+  EXPECT_EQ(line.back()->value(), kBlocked);
+  declare(1, Standing::Suspected);
+  EXPECT_EQ(line.back()->value(), 0);
+  c.node(1).silent = false;
+  declare(1, Standing::Trusted);
+  EXPECT_EQ(line[3]->value(), kBlocked);
+  semop(*line.back(), +1);
+  EXPECT_EQ(line[3]->value(), 0);
+}
+
 TEST_F(Suspects, AReportedUndoGoesBeforeACallThatWaitsBehindAnOffer) {
   const int32_t pair = make(c, Kind::Set, 2);
   c.call(0, Operate{pair, {{0, +1, 0}, {1, +1, 0}}});
