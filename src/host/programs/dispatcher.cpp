@@ -285,7 +285,7 @@ void Dispatcher::forward(Thread& thread, const Frame& frame) {
   call.target = sysv::target_of(*request);
   thread.uses_objects = true;
   call.inert = !may_sleep(frame.op) && !sysv::needs_live_thread(*request);
-  call.id = caller_.call(thread.subject, std::move(*request), *this);
+  call.id = caller_.call(thread.subject, std::move(*request), *this, thread.stamp.alarm(call.start));
   calls_[call.id] = &thread;
   if (frame.timeout >= 0) {
     call.deadline = call.start + std::min(Duration(frame.timeout), kLongestTimeout);

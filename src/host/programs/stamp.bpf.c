@@ -61,7 +61,15 @@ struct pid {
   struct hlist_head tasks[1];
   struct upid numbers[1];
 };
+struct hrtimer {
+  __s64 _softexpires;
+};
+struct signal_struct {
+  struct hlist_head posix_timers;  // in older kernels, a ring
+  struct hrtimer real_timer;
+};
 struct task_struct {
+  struct signal_struct* signal;
   unsigned flags;
   unsigned long jobctl;
   __u64 start_time;
@@ -117,11 +125,21 @@ static long mix_group(__u32 index, const __u32** groups) {
   return 0;
 }
 
+// A timer from timer_create() counts as due at any moment.
+static __s64 until_alarm(const struct signal_struct* signal) {
+  const void* timers = (const void*)signal + bpf_core_field_offset(struct signal_struct, posix_timers);
+  const void* first = NULL;
+  bpf_probe_read_kernel((void*)&first, sizeof(first), timers);
+  if (first != NULL && first != timers) return 0;
+  return BPF_CORE_READ(signal, real_timer._softexpires) - (__s64)bpf_ktime_get_ns();
+}
+
 SEC("raw_tp/none") int read_stamp(void* unused) {
   call.stamp = call.job_control = 0;
   const struct task_struct* task = find_thread(call.thread);
   if (task == NULL || (BPF_CORE_READ(task, flags) & kExiting) != 0) return 0;
   call.job_control = BPF_CORE_READ(task, jobctl);
+  call.until_alarm = until_alarm(BPF_CORE_READ(task, signal));
   const struct cred* cred = BPF_CORE_READ(task, real_cred);
   mix(BPF_CORE_READ(task, start_time));
   mix(BPF_CORE_READ(cred, uid.val));

@@ -46,7 +46,17 @@ void CredentialStamp::load() {
 
 CredentialStamp::CredentialStamp(pid_t host_tid) : host_tid_(host_tid), digest_(examine(host_tid).stamp) {}
 
-bool CredentialStamp::holds() const { return digest_ != 0 && examine(host_tid_).stamp == digest_; }
+bool CredentialStamp::holds() {
+  if (digest_ == 0) return false;
+  const StampCall found = examine(host_tid_);
+  until_alarm_ = Duration(found.until_alarm);
+  return found.stamp == digest_;
+}
+
+Time CredentialStamp::alarm(Time now) const {
+  constexpr Duration kLongestDelivery = 100ms;  // a thread may not yet have reported a signal that is past
+  return until_alarm_ < -kLongestDelivery ? kNever : now + until_alarm_;
+}
 
 JobControl job_control_of(pid_t host_tid) {
   constexpr int kStopPending = 17, kTrapStop = 19, kTrapFreeze = 23;  // in linux/sched/jobctl.h

@@ -4,6 +4,8 @@
 
 #include <cstdint>
 
+#include "base/time.h"
+
 namespace keyspan::programs {
 
 // The agent's id for the thread that is `tid` in the pid namespace of the process `neighbour`, or 0.
@@ -20,11 +22,15 @@ class CredentialStamp {
   explicit CredentialStamp(pid_t host_tid);
 
   // False once the thread has other credentials, or has begun to exit.
-  bool holds() const;
+  bool holds();
+
+  // When a timer of its process may next send a signal, if it was looked at `now`.
+  Time alarm(Time now) const;
 
  private:
   pid_t host_tid_ = 0;
   uint64_t digest_ = 0;
+  Duration until_alarm_{};
 };
 
 // What a thread is to do on its way out of the kernel, which /proc does not show.

@@ -49,11 +49,12 @@ Caller::Caller(const Settings& settings, const Origin& self, const Clock& clock,
 
 // ---- A call's way out ----
 
-CallId Caller::call(const Subject& subject, Request request, Waiter& waiter) {
+CallId Caller::call(const Subject& subject, Request request, Waiter& waiter, Time alarm) {
   const CallId id = ++last_id_;
   const Target target = target_of(request);
   Pending& pending = calls_[id];
   pending.waiter = &waiter;
+  pending.alarm = alarm;
   pending.kind = target.kind;
   pending.object = target.id;
   pending.may_sleep = may_sleep(request);
@@ -177,7 +178,7 @@ void Caller::send_home(Invoke invoke) {
   }
   invoke.interrupted = pending.withdrawn ? kAbandoned : pending.interrupted;
   if (may_create(invoke.request)) pending.creation = std::make_unique<Creation>(Creation{invoke, home, {}});
-  if (!pending.expiry) pending.expiry = expiry_policy_.first(home);
+  if (!pending.expiry) pending.expiry = expiry_policy_.first(home, pending.alarm);
   if (!expires(invoke)) return submit(pending, home, std::move(invoke));
   invoke.expiry = pending.expiry;
   Command command = std::move(invoke);
@@ -335,7 +336,7 @@ void Caller::on_expired(CallId call, const Expired& expired) {
   Pending& pending = calls_.at(call);
   if (pending.withdrawn || !pending.waiter->can_claim(call)) return finish(call, {-kNeverSlept, {}, {}});
   ++pending.expiries;
-  pending.expiry = expiry_policy_.next(*pending.shard, *pending.expiry, expired);
+  pending.expiry = expiry_policy_.next(*pending.shard, *pending.expiry, expired, pending.alarm);
   send_home(*std::move(pending.expiring));
 }
 

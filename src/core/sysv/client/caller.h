@@ -73,7 +73,8 @@ class Caller final : public ShardClient {
  public:
   Caller(const Settings& settings, const Origin& self, const Clock& clock, ShardPort& port, PageHooks& pages);
 
-  CallId call(const Subject& subject, Request request, Waiter& waiter);
+  // `alarm` is the earliest time at which a timer of the caller's own may signal it.
+  CallId call(const Subject& subject, Request request, Waiter& waiter, Time alarm = kNever);
 
   // Asks the home to end the call with -error if it is asleep, or would go to sleep. The home decides: the
   // result may still be the call's own. For signals, time-outs and dead threads. Ignored once it has ended.
@@ -181,6 +182,7 @@ class Caller final : public ShardClient {
     OfferId offer;                   // the last one answered
     bool probed = false;
     bool assured = false;            // that offer is
+    Time alarm = kNever;
     std::optional<Expiry> expiry;    // also times the calls that carry none
     std::optional<Invoke> expiring;  // as last sent, if it does
     uint32_t expiries = 0;

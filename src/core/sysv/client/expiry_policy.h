@@ -8,14 +8,16 @@ namespace keyspan::sysv {
 
 // Chooses each call's Expiry: a few times as long as calls have lately taken, by the clock of the call's
 // home. A wrong clock costs a round trip, in which it is corrected.
+//
+// A call outlives its caller's alarm by no more than one round trip.
 class ExpiryPolicy {
  public:
   ExpiryPolicy(const Clock& clock, size_t shards) : clock_(clock), homes_(shards) {}
 
-  Expiry first(ShardId home) const;
+  Expiry first(ShardId home, Time alarm) const;
 
   // For a call that its home has given back. It gets longer each time, so that it arrives in the end.
-  Expiry next(ShardId home, const Expiry& last, const Expired& expired);
+  Expiry next(ShardId home, const Expiry& last, const Expired& expired, Time alarm);
 
   // For a call that has ended without sleeping.
   void note_answer(ShardId home, const Expiry& expiry);
@@ -25,6 +27,9 @@ class ExpiryPolicy {
     Duration lead{};       // of its clock
     Duration last_call{};  // so that an overloaded home does not get each call twice
   };
+
+  Duration usual_life(ShardId home) const;
+  Duration cut_short(Duration life, Time alarm, Duration round_trip) const;
 
   const Clock& clock_;
   std::vector<Home> homes_;

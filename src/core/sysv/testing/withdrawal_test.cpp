@@ -297,6 +297,21 @@ TEST_F(Expiries, ADelayedCallTakesWhatCameLaterOnlyIfNoHandlerIsDue) {
   }
 }
 
+TEST_F(Expiries, ACallOutlivesItsAlarmByOnlyARoundTrip) {
+  for (const Duration alarm : {100us, 5000us}) {
+    TestCluster::Node& node = c.node(1);
+    Thread& thread = c.spawn(1);
+    node.silent = true;
+    node.caller.call(thread.subject, Operate{set, {{0, -1, 0}}}, thread, node.clock.now() + alarm);
+    c.pass(1ms);
+    thread.handler_due = true;  // only a call that expires finds that out
+    semop(0, +1);
+    node.silent = false;
+    c.settle();
+    EXPECT_EQ(thread.result.value().restarts, alarm < 1ms);
+  }
+}
+
 TEST_F(Expiries, AReceiveThatArrivesAfterItsThreadsEndTakesNothing) {
   for (const int flags : {0, IPC_NOWAIT}) {
     c.node(1).silent = true;
@@ -320,17 +335,19 @@ TEST_F(Expiries, AWrongClockCostsOneRoundTripAndHidesNoDelay) {
 }
 
 TEST_F(Expiries, CallsOnASlowNetworkGetThroughAndSoonGoOnlyOnce) {
+  for (const auto& [node, alarm] : {std::pair(1, kNever), {2, Time()}}) {
   int hops = 0;
   for (int call = 0; call < 40; ++call) {
-    Thread& thread = c.spawn(1);
-    c.begin(thread, Operate{set, {{0, 0, 0}}});
-    for (hops = 0; !thread.result && hops < 12; ++hops) {
+    Thread& thread = c.spawn(node);
+    c.node(node).caller.call(thread.subject, Operate{set, {{0, 0, 0}}}, thread, alarm);
+    for (hops = 0; !thread.result && hops < (alarm == kNever ? 12 : 16); ++hops) {
       c.pass(200ms);
       c.deliver();
     }
     ASSERT_EQ(thread.value(), 0);
   }
   EXPECT_EQ(hops, 2);
+  }
 }
 
 // Four senders are blocked on a node that has fallen silent, and then the queue is emptied.
