@@ -135,8 +135,7 @@ def chosen(victims, holders):
     "victims",
     [
         *["agent", "warden", "agent warden", "agent warden init", "agent warden anchor", "anchor warden agent", "reaper agent warden"],
-        *["by cgroup", "by command line"],
-        pytest.param("agent warden init anchor", marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: all-holders-killed")),
+        *["by cgroup", "by command line", "agent warden init anchor", "anchor init warden agent"],
     ],
 )
 def test_programs_that_wait_for_a_page_die_without_reading_zeros(cluster, victims):

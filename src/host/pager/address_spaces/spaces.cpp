@@ -100,6 +100,7 @@ void Spaces::bind(Entry& entry, const programs::Identity& who) {
   if (!by_process_.emplace(who.process, entry.space->id()).second) return;
   entry.owner = {who.process, who.host_pid, who.subject.pid, who.pidfd, who.subject.undo};
   entry.key_space = who.subject.credentials.space;
+  entry.kill_switch = kill_switch_.arm(who.host_pid, entry.space->userfault().fd());
   entry.was_identified = true;
   owners_.insert(who.process);
 }
@@ -107,6 +108,7 @@ void Spaces::bind(Entry& entry, const programs::Identity& who) {
 void Spaces::unbind(Entry& entry) {
   by_process_.erase(entry.owner.process);
   entry.owner = {.pid = entry.owner.pid};
+  entry.kill_switch = {};
   entry.guest.reset();
   unwatched_.insert(entry.space->id());
 }

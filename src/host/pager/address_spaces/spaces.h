@@ -8,6 +8,7 @@
 #include <array>
 #include <functional>
 
+#include "pager/address_spaces/kill_switch.h"
 #include "pager/rounds.h"
 #include "pager/storage/segments.h"
 
@@ -93,6 +94,7 @@ class Spaces final : public programs::ProcessObserver {
     std::unique_ptr<Space> space;
     std::optional<os::EventLoop::Watch> watch;
     Owner owner;
+    os::Fd kill_switch;
     std::optional<int32_t> guest;   // another process that shares the memory, and is making a call
     std::optional<int32_t> forker;  // until its fork is known to be counted
     Maker maker;
@@ -147,6 +149,7 @@ class Spaces final : public programs::ProcessObserver {
 
   Wiring& wiring_;
   Segments& segments_;
+  KillSwitch kill_switch_;  // outlives the entries, or it would kill their owners
   size_t max_spaces_;
   uint64_t last_id_ = 0;
   Time turn_;        // the last in which events were read,
