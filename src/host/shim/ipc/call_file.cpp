@@ -42,7 +42,7 @@ int ask_through_slot(programs::Slot& slot) {
 }
 
 // Returns the descriptor, or -errno.
-int fetch() {
+int try_to_fetch() {
   const programs::Hello hello;
   int socket = try_to_connect(programs::kSocketName);
   if (socket >= 0) send_packet(socket, &hello, sizeof(hello));
@@ -51,10 +51,18 @@ int fetch() {
   programs::Welcome welcome;
   int descriptor = -1;
   const long size = receive_packet(socket, &welcome, sizeof(welcome), {&descriptor, 1});
+  if (size == -EBADF) return -EBADF;
   raw(SYS_close, socket);
   if (descriptor < 0) return size == sizeof(welcome) ? -EMFILE : -ECONNRESET;
   if (its_device == 0) its_device = device_of(descriptor).value_or(0);
   return descriptor;
+}
+
+// Another thread may be closing every descriptor.
+int fetch() {
+  for (;;) {
+    if (const int result = try_to_fetch(); result != -EBADF) return result;
+  }
 }
 
 // Programs count on getting the lowest free number.

@@ -19,12 +19,7 @@ namespace {
 // Bounds shmdt's search for the pieces of an attachment.
 constinit std::atomic<uint64_t> longest = 0;
 
-}  // namespace
-
-long map_segment(int id, const void* address, int flags) {
-  const auto wanted = reinterpret_cast<uintptr_t>(address);
-  if (const long error = pager::check_attach(id, wanted, flags)) return error;
-  PagerLink link;
+long map_through(PagerLink& link, int id, uintptr_t wanted, int flags) {
   const Announcement announcement(id);
   if (!announcement || link.guard() != 0) return -ENOMEM;
   inspect_all_code();
@@ -37,6 +32,19 @@ long map_segment(int id, const void* address, int flags) {
        attached.length > seen && !longest.compare_exchange_weak(seen, attached.length);) {
   }
   return attached.address;
+}
+
+}  // namespace
+
+// The agent takes back an attach whose connection has closed, so it can be made again.
+long map_segment(int id, const void* address, int flags) {
+  const auto wanted = reinterpret_cast<uintptr_t>(address);
+  if (const long error = pager::check_attach(id, wanted, flags)) return error;
+  for (;;) {
+    PagerLink link;
+    const long result = map_through(link, id, wanted, flags);
+    if (!failed(result) || !link.was_closed()) return result;
+  }
 }
 
 long attach_segment(int id, const void* address, int flags) {

@@ -28,7 +28,16 @@ bool PagerLink::can_connect() {
   return socket_ >= 0;
 }
 
+bool PagerLink::was_closed() {
+  if (socket_ >= 0 && raw(SYS_fcntl, socket_, F_GETFD) != FD_CLOEXEC) {
+    socket_ = -1;
+    was_closed_ = true;
+  }
+  return was_closed_;
+}
+
 long PagerLink::ask(pager::Request request, int send, int* received) {
+  if (was_closed_) return -EBADF;
   if (is_guarded()) request.token = token();
   request.tid = static_cast<int32_t>(raw(SYS_gettid));
   request.image = own_image();
@@ -50,6 +59,7 @@ long PagerLink::ask(pager::Request request, int send, int* received) {
       size = receive_packet(socket_, &reply, sizeof(reply), descriptors);
     }
     if (size != sizeof(reply)) {
+      if (answered_ && was_closed()) return -EBADF;
       if (answered_) die("the agent hung up during a shared memory call; see its log");
       hang_up();  // it has too many connections
       continue;

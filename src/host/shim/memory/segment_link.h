@@ -31,6 +31,9 @@ class PagerLink {
   // For a request that can be done without, since ask() ends a program that cannot reach the agent.
   bool can_connect();
 
+  // Whether another thread has closed the connection's descriptor. Every request then fails.
+  bool was_closed();
+
  private:
   void hang_up();
 
@@ -38,6 +41,7 @@ class PagerLink {
   std::optional<DescriptorsBorrowed> borrowed_;  // from the first request on
   int socket_ = -1;
   bool answered_ = false;
+  bool was_closed_ = false;
 };
 
 // Makes a request as a call, so that it is whole even if the thread is killed. Returns 0 or -errno.

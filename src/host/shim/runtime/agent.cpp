@@ -59,12 +59,15 @@ void die(const char* text, const char* more) {
 
 int try_to_connect(const char* name) {
   const sockaddr_un address = address_of(name);
-  const long socket = raw(SYS_socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0);
-  if (failed(socket)) return socket;
-  const long result = persist(SYS_connect, socket, &address, sizeof(address));
-  if (result == 0) return socket;
-  raw(SYS_close, socket);
-  return result;
+  for (;;) {
+    const long socket = raw(SYS_socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0);
+    if (failed(socket)) return socket;
+    const long result = persist(SYS_connect, socket, &address, sizeof(address));
+    if (result == 0) return socket;
+    if (result == -EBADF) continue;  // another thread has closed it
+    raw(SYS_close, socket);
+    return result;
+  }
 }
 
 bool is_shortage(long error) {
