@@ -278,7 +278,9 @@ void NodeMemory::map(const Fault& fault, std::span<const PageRange> ranges, Acce
       site.space->grant_aside(mappers_, *site.mapping, fault.page, ranges, access))
     return finish(fault, {});
   int error = site.space->grant(*site.mapping, fault.page, ranges.front(), access);
-  if (error == EFAULT) {
+  if (error == EFAULT && site.mapping->is_view) {  // it may have outlived its attachment, and that one's file
+    site.space->poison_view(site.address);
+  } else if (error == EFAULT) {
     // Only an MADV_REMOVE that bypassed the shim takes a filled page away. Its zeros are the truth if this
     // node may write the page. The file is left alone otherwise, as the program may have mapped some other
     // one.
