@@ -17,7 +17,7 @@ from pathlib import Path
 
 import pytest
 from random_test import SEED, STEPS, put_fault
-from recording import PATIENCE, ask, wait_for
+from recording import PATIENCE, ask, members, wait_for
 
 PUPPET = Path(__file__).resolve().parents[1] / "clients/puppet.py"
 NAMES = itertools.count(0x1A0000)
@@ -107,6 +107,18 @@ class Objects:
         ]
 
 
+def await_suspicion(run, node, incarnation):
+    """Until every other node, and so every home, has heard of it."""
+
+    def trusts(other):
+        with contextlib.suppress(OSError, ValueError):  # that one has crashed too
+            member = members(ask(run.cluster, other, "status")).get(node)
+            return member and (member["state"], member["incarnation"]) == ("up", incarnation)
+        return False
+
+    wait_for("the suspicion", lambda: not any(map(trusts, set(range(run.cluster.nodes)) - {node})))
+
+
 @pytest.mark.parametrize("fault", ["crash", "cut"])
 @pytest.mark.parametrize("role", ["asked", "home", "tail"])
 def test_a_node_fails_during_an_inquiry(scenario, role, fault):
@@ -123,6 +135,7 @@ def test_a_node_fails_during_an_inquiry(scenario, role, fault):
         for holder in (doomed, survivor):
             objects.hold(holder)
         wait_for("two holders", lambda: all(observer(question) == 2 for observer, question in observers.items()))
+        incarnation = run.incarnations()[asked]
 
         with run.fault("endanger", asked):
             run.cluster.drill("pause", asked)
@@ -138,15 +151,15 @@ def test_a_node_fails_during_an_inquiry(scenario, role, fault):
         run.up.remove(victim)
         if (role, fault) != ("asked", "crash"):
             run.cluster.drill("resume", asked)
-        if role == "asked":  # once the home suspects that node, this waits for its undo
-            wait_for("the undo", lambda: witness(f"semctl({objects.set}, GETVAL, 2)") == 5)
+        if role == "asked":
+            await_suspicion(run, asked, incarnation)
         else:
             doomed.await_end()
         for observer, question in late_observers.items():
             observer.begin(question)
         if role != "asked":
             leaver.await_end()
-            assert witness(f"semctl({objects.set}, GETVAL, 2)") == 5
+        assert witness(f"semctl({objects.set}, GETVAL, 2)") == 5
         counts = [observer.result() for observer in observers]
         late_counts = [observer.result() for observer in late_observers]
         run.await_expulsion(victim)
@@ -159,7 +172,10 @@ def test_a_node_fails_during_an_inquiry(scenario, role, fault):
         right = {1} if survived else {0} if role == "asked" else {0, 1}
         assert set(late_counts) <= right, late_counts
         # As on Linux, a call that began before anyone could see the end may count the killed process.
-        assert set(counts) <= right | {1, 2}, counts
+        by_value, attached, by_two_takes, asleep = counts
+        assert {by_value, asleep} <= right | {2}, counts
+        assert attached in (right if role == "asked" else right | {2}), counts  # it needs that node's word
+        assert min(right) <= by_two_takes <= 2, counts  # an expulsion can come between the two
         assert [observer(question) for observer, question in observers.items()] == [int(survived)] * 4
         assert witness(f"semctl({objects.set}, GETVAL, 2)") == 5
     run.verdict()
@@ -172,6 +188,11 @@ def watch_holders(run, objects, draw, done):
         with contextlib.ExitStack() as cleanup, contextlib.suppress(Ended):
             here, there = draw.sample(range(run.cluster.nodes), 2)
             neighbour, holder, observer = (Puppet(run, node, cleanup) for node in (here, here, there))
+            try:
+                agent = int((run.cluster.directory / f"node{here}/agent.pid").read_text().split()[0])
+                incarnation = members(ask(run.cluster, here, "status"))[here]["incarnation"]
+            except (OSError, ValueError, LookupError):  # it has crashed already
+                continue
             objects.hold(holder)
             for _ in range(draw.randrange(100)):
                 question = draw.choice(objects.questions()[:3])
@@ -180,9 +201,11 @@ def watch_holders(run, objects, draw, done):
             holder.kill()
             # The observer asks first, since a call from the holder's node would give a late undo time to arrive.
             if late := [question for question in draw.sample(objects.questions(), 4) if observer(question) != 0]:
-                # Its machine must have crashed. Such a machine's processes end at its expulsion.
+                # Its machine must have lost power, and not yet have been suspected.
                 assert not neighbour.runs(f"semctl({objects.set}, GETVAL) >= 0"), late
-                wait_for("the end of a crashed holder", lambda: not any(map(observer, objects.questions())))
+                await_suspicion(run, here, incarnation)
+                assert not Path(f"/proc/{agent}/exe").exists(), late
+                assert not any(map(observer, objects.questions()))
             deaths += 1
     return deaths
 
