@@ -103,3 +103,21 @@ def test_a_shutdown_that_reached_one_voter_leaves_the_objects_when_it_returns():
         cluster.drill("restart", 0)
         eventually(lambda: cluster.run(0, ["true"], check=False).returncode == 0)
         cluster.run(0, [*PERL, f"defined msgget($_, 0) or die qq($_: $!) for 1..{KEYS}"])
+
+
+def test_the_notes_of_an_earlier_shutdown_do_not_make_a_crash_count_as_one():
+    with LocalCluster(5) as cluster:
+        agents = [agent_pid(cluster, node) for node in range(5)]
+        cluster.keyspan("shutdown")
+        eventually(lambda: all(map(is_dead, agents)), 3 * PATIENCE)
+        for node in range(5):
+            cluster.drill("restart", node)
+        await_rest(cluster, 5)
+        assert len(list(cluster.directory.glob("node*/data/shut-down"))) == 5
+        cluster.drill("blackout")  # so that no repair runs between the crashes
+        for action in ("crash", "restart"):
+            for node in range(3):
+                cluster.drill(action, node)
+        cluster.drill("heal")
+        eventually(lambda: cluster.run(0, ["true"], check=False).returncode == 0, 3 * PATIENCE)
+        eventually(lambda: cluster.ask_agent(0, "status")["shards"]["lost"] > 0)

@@ -159,3 +159,25 @@ def test_two_listed_machines_return_after_the_third_was_forgotten():
         for node in (1, 2):
             cluster.drill("restart", node)
         eventually(lambda: status()["serving"])
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: substitute-voter-exits")
+def test_substitutes_that_were_the_whole_council_stay_up_when_the_listed_machines_return(agents):
+    listed, substitutes = (150, 151, 152), (153, 154)
+    council = ",".join(f"127.1.0.{byte}" for byte in listed)
+    for byte in listed + substitutes:
+        agents.start(byte, council)
+    agents.await_service(*listed, *substitutes)
+    for byte in listed:
+        agents.running[byte].terminate()
+        agents.running[byte].wait(3 * PATIENCE)
+    agents.keyspan(153, "shutdown")
+    for byte in substitutes:
+        agents.running[byte].wait(3 * PATIENCE)
+    for byte in listed:
+        agents.start(byte, council, first_start=False)
+    eventually(lambda: all(agents.status(byte).get("waiting_for") for byte in listed))
+    for byte in substitutes:
+        agents.start(byte, council, first_start=False)
+    eventually(lambda: all(agent.poll() or agents.status(byte).get("serving") for byte, agent in agents.running.items()))
+    assert not any(agent.poll() for agent in agents.running.values())

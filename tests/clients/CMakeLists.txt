@@ -79,6 +79,7 @@ endforeach()
 client(plugin plugin_host.c SHARED DEFINE PLUGIN)
 client(plugin-host plugin_host.c STATIC)
 
+client(meddler meddler.c)
 client(sharer sharer.c)
 client(relay relay.c)
 

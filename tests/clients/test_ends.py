@@ -315,20 +315,6 @@ def test_an_attach_on_its_way_never_shows_after_its_threads_end(world):
     assert world.observer.result() == {(0, 0, 0)}
 
 
-@pytest.mark.parametrize("machines", ["cluster"], indirect=True)
-def test_an_attach_on_its_way_does_not_count_after_its_threads_stop(world):
-    id = world.segment()
-    world.victim(f"shmat({world.segment()})")
-    with world.slow(seconds=0.2):
-        world.victim.begin(f"shmat({id})")
-        time.sleep(0.05)
-        world.victim.stop()
-        seen = world.observer(f"nattch({id})")
-    assert world.spawn(VICTIM)(f"nattch({id})") == seen
-    world.victim.signal(signal.SIGCONT)
-    assert (world.victim.result(), world.observer(f"nattch({id})")) == (0, 1)
-
-
 def test_a_long_silence_changes_no_answer(world):
     id = world.set(1)
     assert world.victim(f"semop({id}, {HOLD})") == 0

@@ -4,11 +4,12 @@ import contextlib
 import os
 import select
 import signal
+import time
 from pathlib import Path
 
 import pytest
-from localcluster import BIN, BareKernel, LocalCluster, eventually
-from support import state
+from localcluster import BIN, BareKernel, LocalCluster, eventually, run_checked
+from support import program_of, state
 from test_ends import VICTIM, Puppet, machines, taking, world  # noqa: F401 (fixtures)
 
 HELD = BIN.parent / "tests/clients/held"
@@ -208,3 +209,56 @@ def test_a_killed_caller_of_a_stopped_agent_is_let_go(tmp_path):
             with contextlib.suppress(ProcessLookupError):
                 signal.pidfd_send_signal(agent, signal.SIGCONT)
             os.close(agent)
+
+
+@on_a_cluster
+def test_a_thread_is_not_seen_to_stop_while_its_attach_is_on_its_way(world):
+    id, victim = world.segment(), world.victim
+    victim(f"shmat({id})")  # a first one makes other calls too
+    try:
+        cut_off_in(world, f"shmat({id})")
+        victim.signal(signal.SIGSTOP)
+        await_hold(victim)
+        assert world.machines.ask_agent(VICTIM, "activity") and state(victim.host_pid) == "D"
+    finally:
+        world.machines.drill("heal")
+    victim.await_stop()
+    assert world.observer(f"nattch({id})") == 2
+    victim.signal(signal.SIGCONT)
+    assert (victim.result(), world.observer(f"nattch({id})")) == (0, 2)
+
+
+def test_calls_outlast_a_thread_that_keeps_closing_every_descriptor(cluster):
+    done = cluster.run(0, [HELD.with_name("meddler"), "close"], check=False)
+    assert (done.returncode, done.stderr) == (0, "")
+
+
+def test_mlockall_beside_an_unmapping_prints_nothing(cluster):
+    assert cluster.run(0, [HELD.with_name("meddler"), "lock"]).stderr == ""
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: stopped-sleeper-is-counted")
+def test_a_sleeper_that_is_stopped_just_after_an_ignored_signal_is_not_counted(cluster, tmp_path):
+    """Such a signal parks a traced thread's call, as a thaw parks any."""
+    observer = Puppet(cluster, 0, tmp_path)
+    id = observer("libc.semget(0, 1, 0o600)")
+    source = f"#include <sys/sem.h>\nint main(void) {{ for (;;) semop({id}, &(struct sembuf){{0, -1, 0}}, 1); }}"
+    run_checked(["gcc", "-static", "-x", "c", "-", "-o", tmp_path / "sleeper"], input=source)
+    pid = program_of(cluster.start(1, [tmp_path / "sleeper"]))
+    try:
+        for microseconds in range(0, 2000, 10):
+            eventually(lambda: observer(f"semctl({id}, GETNCNT)") == 1, pause=0)
+            os.kill(pid, signal.SIGWINCH)
+            time.sleep(microseconds / 1e6)
+            os.kill(pid, signal.SIGSTOP)
+            eventually(lambda: is_stopped_for_good(pid), pause=0)
+            assert observer(f"semctl({id}, GETNCNT)") == 0
+            os.kill(pid, signal.SIGCONT)
+    finally:
+        os.kill(pid, signal.SIGKILL)
+
+
+def is_stopped_for_good(pid):
+    """Its tracer also stops it briefly."""
+    pending = int(Path(f"/proc/{pid}/status").read_text().split("ShdPnd:")[1].split()[0], 16)
+    return not pending >> signal.SIGSTOP - 1 & 1 and state(pid) == "t"

@@ -243,3 +243,29 @@ int main(void) {
 def test_mlockall_counts_an_attachment_once(cluster, tmp_path):
     run_checked(["gcc", "-x", "c", "-", "-o", tmp_path / "user"], input=LOCKER)
     assert cluster.run(0, [tmp_path / "user"]).stdout == "0"
+
+
+STALE_WAITER = """#include <linux/futex.h>
+#include <signal.h>
+#include <sys/shm.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+int main(void) {
+  int* word = shmat(shmget(IPC_PRIVATE, 1, 0600), 0, 0);
+  const pid_t child = fork();
+  while (child == 0) syscall(SYS_futex, word, FUTEX_WAIT, 0, NULL);
+  usleep(100000);
+  kill(child, SIGSTOP);  // as the tracer holds a static program's thread
+  waitpid(child, NULL, WUNTRACED);
+  *word = 1;
+  const long result = syscall(SYS_futex, word, FUTEX_WAIT, 1, &(struct timespec){2});
+  kill(child, SIGKILL);
+  return result == 0;
+}"""
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: futex-wakes-unasked")
+def test_a_thread_that_is_held_in_a_wait_for_a_stale_value_wakes_no_other(cluster, tmp_path):
+    run_checked(["gcc", "-static", "-x", "c", "-", "-o", tmp_path / "user"], input=STALE_WAITER)
+    assert cluster.run(0, [tmp_path / "user"], check=False).returncode == 0

@@ -3,6 +3,7 @@
 import os
 import resource
 import subprocess
+import time
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
@@ -217,3 +218,19 @@ def test_agents_follow_an_rlimit_that_is_lowered_while_they_run():
         limit_mappings(cluster)
         eventually(lambda: max(budgets(cluster)) < min(planned), pause=0.1)
         assert_only_hogs_fail(cluster)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: two-losses-refuse-small-user")
+def test_a_full_cluster_refuses_only_its_hog_after_two_losses(tmp_path):
+    with small_cluster(tmp_path, limit=384 * MB) as cluster:
+        assert run(cluster, 0, BYSTANDER, "fill", 100, 6144, 1) == (6144, "ok")
+        fill_from_every_node(cluster)
+        assert run(cluster, 1, BYSTANDER, "sets", 1) == (1, "ok")
+        cluster.drill("cut", "3,4")
+        eventually(lambda: sum(node["state"] != "up" for node in cluster.ask_agent(0, "status")["nodes"]) >= 2)
+        creators = []
+        for _ in range(10):  # spread over the repair
+            creators.append(start(cluster, 1, BYSTANDER, "sets", 1))
+            time.sleep(0.1)
+        cluster.drill("heal")
+        assert set(map(outcome, creators)) == {(1, "ok")}

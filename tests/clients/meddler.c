@@ -1,0 +1,69 @@
+// meddler close: one thread attaches a segment over and over, while another keeps closing every descriptor.
+// meddler lock: locks all memory while it has the view of an attachment that is gone.
+
+#include <err.h>
+#include <pthread.h>
+#include <signal.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/shm.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+enum { kSize = 8192, kRounds = 150 };
+
+static char* attach(int id) {
+  char* segment = shmat(id, NULL, 0);
+  if (segment == MAP_FAILED) err(1, "shmat");
+  return segment;
+}
+
+static void expect_no_attachment(int id) {
+  struct shmid_ds status;
+  if (shmctl(id, IPC_STAT, &status) != 0) err(1, "shmctl");
+  if (status.shm_nattch != 0) errx(1, "%lu attachments are left", status.shm_nattch);
+}
+
+static void* keep_closing(void* unused) {
+  for (unsigned turn = 0;; ++turn) {
+    closefrom(3);
+    usleep(100 << turn % 9);
+  }
+  return unused;
+}
+
+static void attach_beside_closes(int id) {
+  pthread_t closer = 0;
+  pthread_create(&closer, NULL, keep_closing, NULL);
+  for (int round = 0; round < kRounds; ++round) {
+    char* segment = attach(id);
+    if (segment[0]++ != (char)round) errx(1, "a write is missing");
+    munmap(segment, kSize);
+  }
+  expect_no_attachment(id);
+}
+
+// The child inherits the attachment's view, as a thread finds it during another's munmap.
+static void lock_beside_an_old_view(int id) {
+  char* segment = attach(id);
+  madvise(segment, kSize, MADV_DONTFORK);
+  const pid_t child = fork();
+  if (child == 0) {
+    raise(SIGSTOP);
+    attach(id);
+    _exit(mlockall(MCL_CURRENT));
+  }
+  int status = 0;
+  waitpid(child, &status, WUNTRACED);
+  shmdt(segment);
+  expect_no_attachment(id);
+  kill(child, SIGCONT);
+  if (waitpid(child, &status, 0) != child || status != 0) errx(1, "the child has failed");
+}
+
+int main(int count, char** words) {
+  if (count != 2) errx(2, "usage: meddler close|lock");
+  const int id = shmget(IPC_PRIVATE, kSize, 0600);
+  (strcmp(words[1], "close") == 0 ? attach_beside_closes : lock_beside_an_old_view)(id);
+  return shmctl(id, IPC_RMID, NULL);
+}
