@@ -185,7 +185,8 @@ void calls_take_three_hops(Simulation& sim) {
   }
 }
 
-// Waker to head, head to sleeper, sleeper to the whole chain, and back. A lock needs no claim first, unless its sleeper has been silent for long.
+// Waker to head, head to sleeper, sleeper to the whole chain, and back. A lock needs no claim first, unless
+// its sleeper has been silent for long.
 void hand_over_takes_four_hops(Simulation& sim) {
   const auto copies = static_cast<uint8_t>(sim.random().one_of({2, 3}));
   Course s(sim, 64, copies);

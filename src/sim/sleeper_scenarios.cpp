@@ -80,7 +80,8 @@ void interrupted_call_happened_or_did_not(Simulation& sim) {
   s.expect(s.call(sender, receive(queue, 0, IPC_NOWAIT)).value == (interrupted ? 4 : -ENOMSG));
 }
 
-// The lock goes to a sleeper that has died since its node spoke, a moment ago. That may delay others, but only until the expulsion.
+// The lock goes to a sleeper that has died since its node spoke, a moment ago. That may delay others, but
+// only until the expulsion.
 void firm_offer_to_a_dead_node_is_taken_back(Simulation& sim) {
   Stage s(sim);
   Process &dead = s.stranger(), &live = s.stranger(), &poster = s.stranger();

@@ -358,9 +358,9 @@ struct Crowded {
 };
 
 struct Notice {
-  using Body = std::variant<Done, Offer, AskAlive, NeedPermit, Verdict, Tally, std::vector<ObjectStatus>, Crowded,
-                            AskAttachers, Free, Removed, AskRecount, Sweep, Remind, Reminder, SpaceConfig,
-                            NeedMemory, MemoryLoan, Expired, LoanNotice>;
+  using Body = std::variant<Done, Offer, AskAlive, NeedPermit, Verdict, Tally, std::vector<ObjectStatus>,
+                            Crowded, AskAttachers, Free, Removed, AskRecount, Sweep, Remind, Reminder,
+                            SpaceConfig, NeedMemory, MemoryLoan, Expired, LoanNotice>;
 
   CallId call = 0;
   Body body;

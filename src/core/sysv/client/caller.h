@@ -179,9 +179,9 @@ class Caller final : public ShardClient {
     int32_t object = 0;
     std::optional<ShardId> shard;  // the one that owes it a notice
     int interrupted = 0;
-    OfferId offer;                   // the last one answered
+    OfferId offer;  // the last one answered
     bool probed = false;
-    bool assured = false;            // that offer is
+    bool assured = false;  // that offer is
     Time alarm = kNever;
     std::optional<Expiry> expiry;    // also times the calls that carry none
     std::optional<Invoke> expiring;  // as last sent, if it does

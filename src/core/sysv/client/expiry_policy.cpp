@@ -34,8 +34,8 @@ Expiry ExpiryPolicy::next(ShardId home, const Expiry& last, const Expired& expir
 }
 
 void ExpiryPolicy::note_answer(ShardId home, const Expiry& expiry) {
-  const Duration taken =
-      std::clamp<Duration>(clock_.wall() + homes_[home].lead - expiry.sent, 1us, std::max(expiry.life, usual_life(home)));
+  const Duration taken = std::clamp<Duration>(clock_.wall() + homes_[home].lead - expiry.sent, 1us,
+                                              std::max(expiry.life, usual_life(home)));
   homes_[home].last_call = taken;
   usual_call_ += (taken > usual_call_ ? usual_call_ : -usual_call_) / 8;
   usual_call_ = usual_call_ == Duration() ? taken : std::min(usual_call_, 2 * kSlack * taken);

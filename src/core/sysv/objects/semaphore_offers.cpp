@@ -25,8 +25,9 @@ constexpr int kMostPassedOver = 16;  // in one look for the next sleepers
 
 // Whether its process's end would take it all back.
 bool is_undoable(std::span<const SemOp> ops) {
-  return alters(ops) &&
-         std::ranges::all_of(ops, [](const SemOp& op) { return op.change == 0 || (op.flags & SEM_UNDO) != 0; });
+  return alters(ops) && std::ranges::all_of(ops, [](const SemOp& op) {
+           return op.change == 0 || (op.flags & SEM_UNDO) != 0;
+         });
 }
 
 }  // namespace

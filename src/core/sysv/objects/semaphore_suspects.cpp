@@ -36,7 +36,8 @@ bool SemaphoreSet::awaits_suspect(const Call& call, const StepContext& context) 
 }
 
 bool SemaphoreSet::suspect_could_serve(const Call& blocked, const StepContext& context) const {
-  return suspect_holds_around(ops_of(blocked), blocked.from, context) && !stays_blocked(ops_of(blocked), suspects_besides(blocked.from, context));
+  return suspect_holds_around(ops_of(blocked), blocked.from, context) &&
+         !stays_blocked(ops_of(blocked), suspects_besides(blocked.from, context));
 }
 
 // If the suspect is expelled, its undo goes first.

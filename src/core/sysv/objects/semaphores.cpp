@@ -46,7 +46,8 @@ void Semaphores::visit_holders(absl::FunctionRef<void(const Holder&)> visit) con
 Exposure Semaphores::exposure(uint16_t number, std::span<const Origin> origins) const {
   Exposure sum;
   for (const Origin& origin : origins) {
-    for (auto name = holding_.lower_bound({origin, 0}); name != holding_.end() && name->first == origin; ++name)
+    for (auto name = holding_.lower_bound({origin, 0}); name != holding_.end() && name->first == origin;
+         ++name)
       sum.add(adjustment(*name, number), +1);
   }
   return sum;

@@ -65,7 +65,9 @@ class Semaphores {
   int32_t last_pid(uint16_t number) const { return pids_[number]; }
   int32_t adjustment(const ListName& name, uint16_t number) const;
 
-  Exposure exposure(uint16_t number) const { return number < exposures_.size() ? exposures_[number] : Exposure(); }
+  Exposure exposure(uint16_t number) const {
+    return number < exposures_.size() ? exposures_[number] : Exposure();
+  }
   Exposure exposure(uint16_t number, std::span<const Origin> origins) const;
 
   void visit_holders(absl::FunctionRef<void(const Holder&)> visit) const;

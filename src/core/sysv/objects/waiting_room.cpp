@@ -173,7 +173,8 @@ bool WaitingRoom::has_just_spoken(const Sleeper& sleeper, const StepContext& con
   if (!sleeper.alive_at) return false;
   const Moment asked = sleeper.probed_at.value_or(*sleeper.alive_at);
   return asked.epoch == sleeper.alive_at->epoch &&
-         context.step.moment.is_within(kShortest + kRoundTrips * (sleeper.alive_at->time - asked.time), *sleeper.alive_at);
+         context.step.moment.is_within(kShortest + kRoundTrips * (sleeper.alive_at->time - asked.time),
+                                       *sleeper.alive_at);
 }
 
 void WaitingRoom::probe(Sleeper& sleeper, const StepContext& context) {

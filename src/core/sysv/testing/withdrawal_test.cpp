@@ -336,17 +336,17 @@ TEST_F(Expiries, AWrongClockCostsOneRoundTripAndHidesNoDelay) {
 
 TEST_F(Expiries, CallsOnASlowNetworkGetThroughAndSoonGoOnlyOnce) {
   for (const auto& [node, alarm] : {std::pair(1, kNever), {2, Time()}}) {
-  int hops = 0;
-  for (int call = 0; call < 40; ++call) {
-    Thread& thread = c.spawn(node);
-    c.node(node).caller.call(thread.subject, Operate{set, {{0, 0, 0}}}, thread, alarm);
-    for (hops = 0; !thread.result && hops < (alarm == kNever ? 12 : 16); ++hops) {
-      c.pass(200ms);
-      c.deliver();
+    int hops = 0;
+    for (int call = 0; call < 40; ++call) {
+      Thread& thread = c.spawn(node);
+      c.node(node).caller.call(thread.subject, Operate{set, {{0, 0, 0}}}, thread, alarm);
+      for (hops = 0; !thread.result && hops < (alarm == kNever ? 12 : 16); ++hops) {
+        c.pass(200ms);
+        c.deliver();
+      }
+      ASSERT_EQ(thread.value(), 0);
     }
-    ASSERT_EQ(thread.value(), 0);
-  }
-  EXPECT_EQ(hops, 2);
+    EXPECT_EQ(hops, 2);
   }
 }
 
