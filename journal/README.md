@@ -44,6 +44,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 ### Calls
 
 - [Handing over to a sleeper](decisions/handing-over-to-sleepers.md)
+- [Keeping a lock from a dead machine that only slept on it](decisions/dead-sleepers.md)
 - [Ids and cluster-wide limits](decisions/ids-and-limits.md)
 - [Creation allowances](decisions/creation-allowances.md)
 - [Lending the key table](decisions/lending-keys.md)
@@ -204,6 +205,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [clang-tsan-call-hangs](bugs/clang-tsan-call-hangs.md) | A threaded program with Clang's ThreadSanitizer hung in a call |
 | [clang-tsan-dies](bugs/clang-tsan-dies.md) | A program with its own ThreadSanitizer died before main |
 | [clear-pages-still-sigbus](bugs/clear-pages-still-sigbus.md) | Cleared pages went on giving SIGBUS for minutes |
+| [closefrom-beside-shmat](bugs/closefrom-beside-shmat.md) | Closing every descriptor broke another thread's `shmat` |
 | [council-name-tried-once](bugs/council-name-tried-once.md) | An agent never looked up a `council` name again |
 | [counters-starve-each-other](bugs/counters-starve-each-other.md) | With several creators at a limit, `semget` blocked for seconds |
 | [cpu-limit-kills-job](bugs/cpu-limit-kills-job.md) | ulimit -t killed a job whose processes were all far below it |
@@ -363,6 +365,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [narrow-port-expels-healthy](bugs/narrow-port-expels-healthy.md) | The council's knock could not tell which node had the narrow port |
 | [nattch-after-mprotect](bugs/nattch-after-mprotect.md) | shm_nattch forgets pieces that Linux keeps apart |
 | [inexact-statistics](bugs/inexact-statistics.md) | Attempts at exact shm_nattch, shm_lpid and shm_rss |
+| [late-crash-passes-end](bugs/late-crash-passes-end.md) | A crashed machine's undo went before an end that had been seen earlier |
 | [script-misses-listing](bugs/script-misses-listing.md) | Scripts could not open /proc/sysvipc |
 | [nested-run-kills-server](bugs/nested-run-kills-server.md) | Ending a nested run as it started killed earlier runs' programs |
 | [new-advice](bugs/new-advice.md) | Newer advice removed nothing, or never returned |
@@ -372,6 +375,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [odd-settings-outlive-their-node](bugs/odd-settings-outlive-their-node.md) | One machine's wrong setting kept every node out, even after it was corrected |
 | [old-spawn-skips-shell](bugs/old-spawn-skips-shell.md) | An old program's `posix_spawn` of a script without `#!` gave ENOEXEC |
 | [old-stat-recurses](bugs/old-stat-recurses.md) | A library's old `stat` stub recursed until the stack ran out |
+| [old-view-announces-sigbus](bugs/old-view-announces-sigbus.md) | `mlockall` printed a message about a SIGBUS that never came |
 | [one-parent-for-all-jobs](bugs/one-parent-for-all-jobs.md) | Every job's first program had the same parent |
 | [one-thread-keeps-a-mutex](bugs/one-thread-keeps-a-mutex.md) | A worker that retook a mutex at once kept it from other nodes |
 | [orphan-never-learns](bugs/orphan-never-learns.md) | A first program never saw its launcher end |
@@ -541,6 +545,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [walled-newcomer](bugs/walled-newcomer.md) | A machine that joined with its TCP blocked stalled every job, again and again |
 | [walled-node-gets-shards](bugs/walled-node-gets-shards.md) | A node whose TCP was blocked was expelled, and then given shards again |
 | [walled-node-keeps-old-map](bugs/walled-node-keeps-old-map.md) | A node that no connection reached kept its lease on an old map |
+| [warden-death-shows-ends-early](bugs/warden-death-shows-ends-early.md) | After a warden's death, `keyspan run` returned before its programs' undo |
 | [warden-stopped-while-frozen](bugs/warden-stopped-while-frozen.md) | A warden that was stopped during a freeze left its programs frozen for ever |
 | [warning-in-data-file](bugs/warning-in-data-file.md) | A warning overwrote a daemon's data file |
 | [weak-timedlock-finds-shim](bugs/weak-timedlock-finds-shim.md) | A program without libpthread found the shim's `pthread_mutex_timedlock` |

@@ -25,5 +25,9 @@ The last test in `tests/clients/test_inline_ends.py` shows it.
 A `semop` made during a cut can reach its home after both its alarm and a later post. It leaves those units, because it [expires](../decisions/three-hops.md#an-alarm) on the way.
 The two `test_an_alarmed_call_*` in `tests/clients/test_held_calls.py` show it.
 
+A call lives for at least 5 ms, which made the gap several times as long as in 0.5.0. A shorter life for all calls would send many twice under load. So the BPF program that checks credentials also reads when the process's `alarm` is due,
+and the call's life ends one usual round trip after that. A process that has a timer from `timer_create` counts as always due, since walking those depends on the kernel's version. `Expiries.ACallOutlivesItsAlarmByOnlyARoundTrip` shows it.
+A handled signal that another process sends has no time that the node could know beforehand, and keeps the longer gap.
+
 ## What is left
 A call that arrives before it expires takes what is there, even if its alarm fires on the way. Linux would have returned before the alarm. Here a handler that jumps skips the result, as it did in 0.5.0.

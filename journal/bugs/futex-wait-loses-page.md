@@ -87,7 +87,8 @@ None of the other ideas was built:
 **Tests.** `test_nor_does_one_with_no_address_space_to_spare`, `test_nor_does_one_in_a_huge_segment`, `test_each_awaited_page_has_one_uncounted_view_until_shmdt` and the crash test in `clients.idle_waits`.
 
 The third test at first made a stale wait and a timed wait on one word, and a static program's timed wait sometimes returned 0. That showed with a whole view too. The futex watch can take a thread that is held in the stale wait for a sleeper whose word has changed, and then wakes everyone on the word.
-`futex(2)` allows such a wake, so it stays, and the test uses two words.
+`futex(2)` allows such a wake, so it stays, as the known issue `futex-wakes-unasked`, and the test uses two words. A stopped thread has the same effect in any program.
+Passing over stopped threads was rejected: a frozen or traced sleeper that goes on later must not lose its wake.
 
 **Cost.** These views take at most 4 MB, or 1/256 of the limit, and a traced thread takes 64 KB for its first visit. In a dynamic program, a signal that comes while the page is being mapped has its handler run before the wait, as if it had come just before the call.
 

@@ -11,6 +11,6 @@ A traced thread counts as running, because under `strace` it is stopped for most
 
 **Not chosen.** Leaving unconfirmed attaches out of `shm_nattch` needs no summons, but one would still keep a removed segment alive, with a count of 0.
 
-**Test.** `test_an_attach_on_its_way_does_not_count_after_its_threads_stop`, which was an expected failure.
+**Test.** `test_a_thread_is_not_seen_to_stop_while_its_attach_is_on_its_way`.
 
 **Cost.** Two hops for a `shmat` that follows another node's call on the segment, and a reading or two of `/proc` for each.

@@ -16,9 +16,9 @@ The survivors are then told that the cluster has started anew. Node ids are rand
 
 If most voters crashed instead of obeying, the start is one after a crash, and keeps what it can.
 
-**Tests.** `test_the_start_after_a_shutdown_that_missed_nodes_has_no_lost_shards` in `cli.late_stops`, and the one after it, which guards against the first rejected way.
+**Tests.** `test_the_start_after_a_shutdown_that_missed_nodes_has_no_lost_shards` in `cli.late_stops`, and the two after it, which guard against the first rejected way and against old notes.
 
-## Seen once: a substitute voter exits with status 75
+## Still open: a substitute voter exits with status 75
 
 The three listed machines of five were stopped one by one, which left the council to the other two. Those were shut down. The listed machines were started, waited for the two substitutes, and served once these were started too.
 But one substitute's agent exited with status 75 after 4 s:
@@ -26,4 +26,6 @@ But one substitute's agent exited with status 75 after 4 s:
     out of the cluster: it was recovering a council from old logs, and has found the running one
 
 That exit is deliberate. A voter whose recovered log has forked from the running council's makes way for a new agent, which the unit starts after status 75. This run had no systemd, so the node stayed out. It joined at the cluster's next start.
-Why its log forked in an orderly restart was not traced, and no test covers this order of stops.
+
+It showed again in one run of seven. The leader took that voter's seat 25 ms after the recovery. By our reading the voter had not yet got the entry that ends the recovery, and never would, so its log was behind and had not forked.
+The voter cannot tell those two apart, and a wrong guess could give two councils, so the exit stays. It is the known issue `substitute-voter-exits`.

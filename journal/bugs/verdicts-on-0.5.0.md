@@ -46,7 +46,7 @@ A model that wrote none of the product classed 0.5.0's 59 known issues, and adde
 | [A semaphore is guessed to be local](../decisions/named-semaphores.md) | Left. Any further message would hit programs that are right. |
 | [hidden-wake](differences-that-stay.md) | Left. Such a wake faulted in none of 40 tries just after a store, so the pager cannot see it. Row. |
 | [Group numbers coincide; two jobs use the same keys](differences-that-stay.md) | Left, by argument. The second is Linux's behaviour. |
-| [all-holders-killed](zeros-after-kill.md) | Left. A holder that SIGKILL cannot end would hang a container's teardown. That does not prove that no fix exists. Row. |
+| [all-holders-killed](zeros-after-kill.md) | Fixed. Closing the agent's descriptors now kills the programs first. |
 | [moved-while-frozen](moved-while-frozen.md) | Left. The only exact hook is a BPF program that our kernel refused to load. Row. |
 | Voters return with old folders behind a cut | No fix can work: they cannot tell it from a reboot. If the listed machines were retired meanwhile, the real cluster now [runs on beside theirs](../decisions/founding-and-retiring.md), where 0.5.0 froze and then lost it. |
 | A virtual machine is suspended with its clock | No fix can work, since only a clock can end a lease behind a cut. |

@@ -18,9 +18,9 @@ descriptors before it kills the namespace. So init was never a holder at the mom
 **Cost.** The fence now needs a few instructions of init's, where it needed only init's exit. An init that a debugger holds delays it by a second if the agent runs, and for as long as it is held if the agent and the warden are stopped too.
 An empty cgroup stays on the machine.
 
-## What is still open: all-holders-killed
+## When all four are killed
 
-SIGKILL to all four by pid opens the gap again. The same test shows it, as an expected failure, though the race is lost in only about five runs of six. Closing it takes a holder that SIGKILL cannot end before the programs, and none was found:
+SIGKILL to all four by pid opened the gap again, in about five runs of six. That was the known issue `all-holders-killed`. We long looked for a holder that SIGKILL cannot end before the programs, and found none:
 
 | Holder | Why not |
 |---|---|
@@ -29,7 +29,14 @@ SIGKILL to all four by pid opens the gap again. The same test shows it, as an ex
 | the descriptor in flight on a socket | that socket needs a holder in turn |
 | an io_uring that has the descriptor registered, and is mapped in each program | the best lead. In a small program outside Keyspan, a read of an absent page then went on waiting after the last close, where it had given zero. It was not built into the agent: every program would get a mapping, the ring would have to be closed to its user, and many sites turn io_uring off |
 
-Any holder that is a process, or is kept by one, can be killed with the rest. So a cure must lie in the programs' own address spaces or descriptor tables.
+Any holder that is a process, or is kept by one, can be killed with the rest. So we concluded, wrongly, that a cure must lie in the programs' own address spaces or descriptor tables.
 
 [Held exits](../decisions/held-exits.md) offer a holder that SIGKILL cannot end: an anchor inside the programs' namespace would wait at the gate with the table still open. But that table also keeps the gate open.
 If every process outside were killed, as when a container ends, nobody could let it go, and the node's processes would be stuck for good. So it was not built.
+
+**Fix.** No holder is needed if the table's closing itself kills the programs first. The agent opens a reader of one pipe for each guarded process, with `O_ASYNC`, that process as owner, and SIGKILL as its signal (`host/pager/address_spaces/kill_switch`).
+The only writer is in the same table, at a higher number than those readers and their userfaultfds. A dying table's files are released from the highest number down, so the signals leave before any userfaultfd closes.
+The test's two orders of killing all four failed in 6 runs of 6 without it, and passed in 12 of 12 with it, on Linux 7.3.
+
+**Cost and limits.** Each process with a segment takes one more descriptor and about six system calls. The order of release is the kernel's habit and no promise, so the test guards it.
+A child is covered once the agent has identified it, which for libc's `fork` is before it returns. Processes get no reader once an eighth of the agent's descriptors are in use, so that it can serve about as many as before.

@@ -37,6 +37,7 @@ The price: if the node is dead, calls that could see the offer wait for its expu
 suspicion, as if it had died holding the lock. That includes calls on the set's other semaphores, unless they are
 posts or succeed on semaphores that no sleeper names. Awarding the offer at suspicion would avoid that wait, but
 after a false suspicion it could give the lock to a stopped thread, so it was not done.
+Only a node that [has just spoken](dead-sleepers.md) now gets a firm offer.
 
 The first version awarded a firm offer at expulsion and let the undo take it back. That was a wrong guess: a dead
 sleeper's {-1 on a, +1 on b} would hand b to a live one, and the undo, clamped at zero, cannot take it back. Now an

@@ -7,7 +7,7 @@
   heals its programs are killed and its nodes join the new one, as after a reboot.
 - **`keyspan status` waits 5 s for a page shard,** or 300 ms if it already knows of a shard that waits for a node, or hears
   no leader. It leaves out the lost pages of shards that take longer, and says how many did.
-- **A lock handed to a machine that has just died.** For about 250 ms after a crash, a SEM_UNDO lock can still go to a
+- **A lock handed to a machine that has just died.** For [two turns or about 50 ms](dead-sleepers.md) after a crash, a SEM_UNDO lock can still go to a
   sleeper there, and comes back after the lease. Meanwhile calls on that semaphore wait, and so do calls on those that
   sleepers name together with it. The set's other locks pass on as usual, until a
   waiting call needs more than one semaphore, as `GETALL` does: behind it, a `semop` that cannot succeed at once waits too.

@@ -1,0 +1,12 @@
+# Closing every descriptor broke another thread's `shmat`
+
+**Found by** a model tester. The program ended with status 125, and the message blamed the agent. Our own loop also got a false EINVAL, and two other such messages.
+
+**Cause.** An attach uses a socket in the program's table for several requests. So does the fetch of a new call file. The shim took the loss of that socket for the agent's.
+
+**Fix.** The shim starts again when its socket turns out to be closed. The agent already takes back an attach whose connection has gone.
+
+**What is left.** If the closing thread at once opens another file under the same number, the shim can use and close that file, as libc would in `fopen` or `dlopen`. A thread's first call is not repeated either.
+The [reference](../../docs/reference.md) says so. Wrapping `close` was rejected, since it would stop a static program at each one.
+
+**Test.** `test_calls_outlast_a_thread_that_keeps_closing_every_descriptor` in `clients.held_calls`.
