@@ -30,5 +30,5 @@ Keyspan's traffic is skewed, and its answers are checked. The rows ran in turn, 
 So the goal of 85% is met in five runs of six. A share can pass 100% because the machines' speed drifts by a tenth between runs.
 
 At the brief's rate for a machine, 933 calls a second, `mix` dropped no call in one run of 10 s. 0.5.0 had dropped calls at 0.6 of that rate.
-`requests` reached only 513 a machine. Its clients are four of the six processes, and each must make 233 calls a second, one after another.
-That leaves 4.3 ms for a call, which the slower machines' bare chain exceeds, before any wait for a lock or a page.
+`requests` reached only 513 a machine, and every machine fell behind alike. I first blamed the slower machines' clients. The limit is its busiest servers: each must answer 192 requests a second,
+which is 384 calls, one after another. That needs a call of 2.6 ms, and a bare chain's took 2.8 to 5.2. So even a bare chain could not hold `requests` on these machines.
