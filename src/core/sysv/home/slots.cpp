@@ -1,7 +1,7 @@
 #include "sysv/home/slots.h"
 
 #include <algorithm>
-#include <ranges>
+#include <array>
 
 #include "sysv/address.h"
 
@@ -88,14 +88,17 @@ std::optional<int32_t> Slots::occupant(int32_t slot_or_id) const {
 
 // Of the series that have rested, the first whose slot is free keeps a walk over the slots short.
 int32_t Slots::next_id(KeySpaceId space) {
-  const auto drawbacks = [this](uint32_t slot) {
-    const auto begun = series_.find(slot);
-    return std::pair(std::max(issued_, begun == series_.end() ? 0 : begun->second.rests_until),
-                     ids_.contains(slot));
+  std::array<std::pair<uint64_t, bool>, kSeriesCount> drawbacks;  // the end of its rest; its slot is taken
+  drawbacks.fill({issued_, false});
+  const auto turn_of = [this](uint32_t slot) {
+    return (slot / shard_count_ + kSeriesCount - first_series_) % kSeriesCount;
   };
-  const auto in_turn = [this](uint32_t turn) { return nth_slot((first_series_ + turn) % kSeriesCount); };
-  const uint32_t slot =
-      std::ranges::min(std::views::iota(0U, kSeriesCount) | std::views::transform(in_turn), {}, drawbacks);
+  for (const auto& [slot, begun] : series_)
+    drawbacks[turn_of(slot)].first = std::max(issued_, begun.rests_until);
+  for (auto taken = ids_.begin(); taken != ids_.end() && taken->first < nth_slot(kSeriesCount); ++taken)
+    drawbacks[turn_of(taken->first)].second = true;
+  const auto turn = static_cast<uint32_t>(std::ranges::min_element(drawbacks) - drawbacks.begin());
+  const uint32_t slot = nth_slot((first_series_ + turn) % kSeriesCount);
 
   Series& series = series_[slot];
   const uint64_t step = offset_ + shift_of(space) + series.used;
