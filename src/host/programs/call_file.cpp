@@ -9,16 +9,11 @@ namespace keyspan::programs {
 namespace {
 
 constexpr char kName[] = "keyspan-calls";
-constexpr size_t kAnsweredAtOnce = 1;
 
 }  // namespace
 
 CallFile::CallFile(os::EventLoop& loop, Listener& listener)
-    : Mount(loop),
-      File(*this, kName, FOPEN_NOFLUSH),
-      listener_(listener),
-      opened_(open(kName, O_RDONLY)),
-      answerer_(loop) {}
+    : Mount(loop), File(*this, kName, FOPEN_NOFLUSH), listener_(listener), opened_(open(kName, O_RDONLY)) {}
 
 // The program may name a file whose close never returns.
 bool CallFile::send_to(uint32_t user, int pidfd, int socket) {
@@ -58,29 +53,10 @@ void CallFile::answer(const Ioctl& ioctl, const Outcome& outcome) {
 void CallFile::restart(const Ioctl& ioctl) { end(ioctl, os::kRestartUnlessHandled); }
 
 void CallFile::end(const Ioctl& ioctl, int32_t returned, std::span<const std::byte> output) {
-  if (held_.erase(ioctl.request) == 0) return;
-  if (++answered_ <= kAnsweredAtOnce || !answerer_.is_needed())
-    return answer_ioctl(ioctl.request, returned, output);
-  answers_.push_back({ioctl.request, returned, {output.begin(), output.end()}});
-}
-
-void CallFile::flush() {
-  answered_ = 0;
-  const size_t count = answers_.size();
-  if (count == 0) return;
-  auto write = [this, answers = std::exchange(answers_, {})] {
-    for (const auto& [request, returned, output] : answers) answer_ioctl(request, returned, output);
-  };
-  answerer_.is_needed_for(count) ? answerer_.run(std::move(write), [] {}) : write();
-}
-
-void CallFile::await_answers() {
-  flush();
-  answerer_.await_backlog();
+  if (held_.erase(ioctl.request) != 0) answer_ioctl(ioctl.request, returned, output);
 }
 
 void CallFile::abort() {
-  await_answers();
   aborted_ = true;
   for (const auto& [request, thread] : std::exchange(held_, {})) fail(request, ECONNABORTED);
 }

@@ -6,7 +6,6 @@
 #include "base/bytes.h"
 #include "fuse/mount.h"
 #include "os/bounded_call.h"
-#include "os/output_thread.h"
 
 namespace keyspan::programs {
 
@@ -57,21 +56,7 @@ class CallFile final : fuse::Mount, fuse::File {
   // The same for every ioctl, open or later.
   void abort();
 
-  // A strained loop writes a turn's first answers at once. The rest wait for this, which may leave them to
-  // another thread. To their callers that is like a late wake-up.
-  void flush();
-  bool needs_flush() const { return !answers_.empty(); }
-
-  // Returns once the kernel has every answer.
-  void await_answers();
-
  private:
-  struct Answer {
-    fuse::RequestId request = 0;
-    int32_t returned = 0;
-    std::vector<std::byte> output;
-  };
-
   void on_ioctl(fuse::Request request, const fuse_ioctl_in& ioctl) override;
   void on_interrupt(fuse::RequestId request) override;
   void end(const Ioctl& ioctl, int32_t returned, std::span<const std::byte> output = {});
@@ -81,9 +66,6 @@ class CallFile final : fuse::Mount, fuse::File {
   absl::flat_hash_map<fuse::RequestId, pid_t> held_;
   absl::flat_hash_map<uint32_t, os::BoundedCaller> senders_;  // by user
   bool aborted_ = false;
-  size_t answered_ = 0;  // since the last flush
-  std::vector<Answer> answers_;
-  os::OutputThread answerer_;
 };
 
 }  // namespace keyspan::programs

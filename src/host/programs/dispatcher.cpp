@@ -111,7 +111,6 @@ void Dispatcher::on_call(const Ioctl& ioctl) {
 
 bool Dispatcher::poll() {
   copier_.poll();
-  call_file_.flush();
   if (arrivals_.empty() && woken_.empty() && deadlines_.empty()) return false;
   const Time now = clock_.now();
   bool worked = has_new_arrivals_ || !woken_.empty();
@@ -125,7 +124,7 @@ bool Dispatcher::poll() {
 }
 
 Time Dispatcher::prepare_to_sleep() {
-  if (has_new_arrivals_ || !woken_.empty() || call_file_.needs_flush()) return Time::min();
+  if (has_new_arrivals_ || !woken_.empty()) return Time::min();
   return std::min({arrivals_.empty() && copier_.idle() ? kNever : loop_.turn_time() + kHoldStep,
                    deadlines_.empty() ? kNever : deadlines_.begin()->first});
 }

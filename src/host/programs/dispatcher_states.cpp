@@ -25,7 +25,6 @@ bool may_block(Slot& slot, Op op, const CallLimits& limits) {
 }  // namespace
 
 void Dispatcher::check_sleep(int32_t tid, std::function<void(bool)> done) {
-  call_file_.await_answers();
   // A thread that waits for its slot looks like any other at a socket, until it has been answered.
   for (int looks = 1;; ++looks) {
     if (!proc::sleeps_by_itself(node_proc_, tid) || looks == kMostLooks) return done(false);

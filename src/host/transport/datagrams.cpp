@@ -11,7 +11,6 @@ constexpr int kControlBuffer = 8 << 20;      // a round of renewals from every n
 constexpr int kDataPacketBuffer = 32 << 20;  // about 25 full data packets from each of 1,000 nodes
 constexpr int kControlReadsPerTurn = 16;
 constexpr int kDataPacketReadsPerTurn = 4;
-constexpr size_t kMostHandedOver = 16;  // batches
 
 // Has the kernel give data packets to the second socket that was bound to this address, and the rest to the
 // first.
@@ -36,12 +35,6 @@ Datagrams::Batch::Batch() {
   }
 }
 
-// One that the kernel refuses counts as lost.
-void Datagrams::Batch::send(int socket, size_t count) {
-  for (size_t sent = 0; sent < count;)
-    sent += std::max(1, sendmmsg(socket, &messages[sent], count - sent, 0));
-}
-
 Datagrams::Socket::Socket(const Address& self, int buffer_size) : fd(bound_socket(SOCK_DGRAM, self, true)) {
   set_option(fd, SOL_SOCKET, SO_RCVBUFFORCE, buffer_size);
   set_option(fd, SOL_SOCKET, SO_SNDBUFFORCE, buffer_size);
@@ -51,8 +44,7 @@ Datagrams::Datagrams(os::EventLoop& loop, const Address& self, const ClusterKey&
     : cipher_(key, self),
       handlers_(std::move(handlers)),
       control_(self, kControlBuffer),
-      data_packets_(self, kDataPacketBuffer),
-      sender_(loop) {
+      data_packets_(self, kDataPacketBuffer) {
   steer_by_topic(control_.fd);
   control_.watch = loop.watch(control_.fd.get(), EPOLLIN, [this](uint32_t) { receive_control(); });
   data_packets_.watch =
@@ -69,25 +61,11 @@ void Datagrams::send(const Address& to, Topic topic, const Bytes& datagram) {
   }
 }
 
-// A packet that overtook the sender's would look like a loss.
 bool Datagrams::flush() {
-  const size_t count = std::exchange(queued_, 0);
-  if (count == 0) return false;
-  if (sender_.backlog() == kMostHandedOver) sender_.await_backlog();
-  if (sender_.backlog() > 0 || sender_.is_needed_for(count)) {
-    hand_over(count);
-  } else {
-    out_->send(data_packets_.fd.get(), count);
-  }
-  return true;
-}
-
-void Datagrams::hand_over(size_t count) {
-  sender_.run([batch = out_.get(), socket = data_packets_.fd.get(), count] { batch->send(socket, count); },
-              [this, batch = out_] { spare_batches_.push_back(batch); });
-  if (spare_batches_.empty()) spare_batches_.push_back(std::make_shared<Batch>());
-  out_ = std::move(spare_batches_.back());
-  spare_batches_.pop_back();
+  // One that the kernel refuses counts as lost.
+  for (size_t sent = 0; sent < queued_;)
+    sent += std::max(1, sendmmsg(data_packets_.fd.get(), &out_->messages[sent], queued_ - sent, 0));
+  return std::exchange(queued_, 0) > 0;
 }
 
 bool Datagrams::deliver(const Address& from, std::span<char> sealed) {

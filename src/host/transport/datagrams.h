@@ -6,7 +6,7 @@
 #include <functional>
 #include <memory>
 
-#include "os/output_thread.h"
+#include "os/event_loop.h"
 #include "transport/datagram_cipher.h"
 
 namespace keyspan::transport {
@@ -26,7 +26,7 @@ class Datagrams {
   // A data packet may wait for flush(). Any other leaves at once.
   void send(const Address& to, Topic topic, const Bytes& datagram);
 
-  // True if there was anything to send. A strained loop leaves a long batch to another thread.
+  // True if there was anything to send.
   bool flush();
   bool needs_flush() const { return queued_ > 0; }
 
@@ -36,7 +36,6 @@ class Datagrams {
     static constexpr size_t kSize = 64;
 
     Batch();
-    void send(int socket, size_t count);
     std::span<char> received(size_t i) { return {buffers[i].data(), messages[i].msg_len}; }
 
     std::array<mmsghdr, kSize> messages{};
@@ -53,7 +52,6 @@ class Datagrams {
     std::unique_ptr<Batch> in = std::make_unique<Batch>();
   };
 
-  void hand_over(size_t count);
   void receive_control();
   void receive_data_packets();
   bool deliver(const Address& from, std::span<char> sealed);
@@ -62,10 +60,8 @@ class Datagrams {
   const Handlers handlers_;
   Socket control_;
   Socket data_packets_;
-  std::shared_ptr<Batch> out_ = std::make_shared<Batch>();
+  std::unique_ptr<Batch> out_ = std::make_unique<Batch>();
   size_t queued_ = 0;
-  std::vector<std::shared_ptr<Batch>> spare_batches_;
-  os::OutputThread sender_;
 };
 
 }  // namespace keyspan::transport
