@@ -18,5 +18,6 @@ target_link_options(calls-static PRIVATE -static -fno-sanitize=all)
 
 # Every scenario's own checks must pass where the answers are known to be right.
 keyspan_test(bench.self_check CORES 4 COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run all --quick --brief --on kernel peer)
+keyspan_test(bench.workers CORES 2 COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run workers --quick --brief --on keyspan)
 
 add_subdirectory(programs)

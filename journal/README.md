@@ -175,6 +175,8 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [What holding calls and exits costs](measurements/cost-of-the-holds.md)
 - [What proofs, sparing and three hops gained together](measurements/proofs-and-three-hops.md)
 - [The customer's load with servers and real locks](measurements/requests-and-locks.md)
+- [The floor of a held call](measurements/floor-of-a-held-call.md)
+- [4,000 processes on 8 nodes](measurements/thousands-of-processes.md)
 - [Checking the promises after the holds](measurements/checking-the-holds.md)
 - [Checking the promises without inquiries](measurements/checking-three-hops.md)
 

@@ -1,6 +1,6 @@
 # The customer's load with servers and real locks
 
-`bench/run requests` has the rates of `mix`, but its calls wait for each other and write pages. 1x is 140,000 calls a second. **Keyspan does not carry it on one machine, and no floor was shown to forbid it.**
+`bench/run requests` has the rates of `mix`, but its calls wait for each other and write pages. 1x is 140,000 calls a second. **Keyspan does not carry it on one machine.** [A later entry](floor-of-a-held-call.md) measures the floor, and tries more threads.
 
 ## On 32 idle cores
 The build had three-hop calls and [waiting steps](../decisions/silent-steps-wait.md), and still had inquiries. The guest has AMD EPYC cores. Each run took 2 s, and every answer was right.
