@@ -22,6 +22,7 @@ All ran on four cores of a machine at a load of about 100. The other stalls took
 
 One turn ahead leaves the answer one hop of slack, and none if the holder is on the chain, so it is often late. We chose two, the only one that kept the lock's speed.
 With sleepers spread over *N* nodes, about 2.3 crashes in *N* should then stall a busy lock: 29% with 8 nodes, and 1.5% with 150.
+On 24 nodes, 1 crash of 14 did, and the others stalled it for 172 to 303 ms. With turns of 100 ms on 8 nodes, the longest of five took 385 ms.
 
 A question costs two packets and one command a turn, beside three commands. A sleeper that arrives among the first two of its line is not asked, since its call is its word.
 Word is good for 50 ms and four round trips. After a longer turn the offer is assured, which costs one hop, so a lock that is held for long is not at risk at all.

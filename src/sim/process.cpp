@@ -61,7 +61,8 @@ void Process::begin_call(sysv::Request request, Interruption interruption) {
   const auto* attach = std::get_if<sysv::Attach>(&request);
   attaching_ = attach != nullptr ? std::optional(attach->id) : std::nullopt;
   interrupted_ = false;
-  call_ = programs_.caller().call(subject_, std::move(request), *this);
+  const Time alarm = interruption.error == EINTR ? Time() : kNever;  // as from timer_create
+  call_ = programs_.caller().call(subject_, std::move(request), *this, alarm);
   if (interruption.error == 0) return;
   step(interruption.after, [this, call = call_, error = interruption.error] {
     programs_.tell_agent([this, call, error] {
