@@ -191,6 +191,10 @@ void Transport::on_ready(Wire& wire, uint32_t events) {
   if (wire.lent || wire.shaking) return;
   if ((events & ~EPOLLOUT) != 0) {
     if (!wire.connection.established()) return queue_handshake(wire);
+    if (wire.route.second == Lane::Bulk) {
+      wire.connection.expect_bulk();
+      if (lend(wire)) return;
+    }
     read(wire);
   }
   if (wire.closed || lend(wire)) return;
