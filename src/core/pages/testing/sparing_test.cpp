@@ -41,7 +41,7 @@ class Neighbours {
   uint64_t misses() const { return node.cache.stats().misses - before_.misses; }
   uint64_t saved() const { return node.cache.stats().pages_saved - before_.pages_saved; }
 
-  TestCluster cluster{1};
+  TestCluster cluster{2};
   TestCluster::Node& node = cluster.nodes[0];
   SegmentId segment;
   uint64_t releases = 0;
@@ -163,6 +163,27 @@ TEST(Sparing, AReleaseSavesThePagesOfASweepThatHasStopped) {
   node.cluster.save(0, kNeighbour);
   for (PageIndex page = 0; page < 400; ++page)
     ASSERT_NE(node.node.cache.right(node.segment, page), Access::Write) << page;
+}
+
+TEST(Sparing, AReadersCopiesOfABufferAreRecalledAtItsFirstPiece) {
+  constexpr PageIndex kPages = 4 * uint64_t{kExtentPages};
+  Neighbours node(2 * kPages);
+  const auto fill = [&](PageIndex pages) {
+    for (PageIndex page = 0; page < pages; ++page) {
+      if (place_of(page) == 0) node.node.memory.bound_to_write = {page, kExtentPages};
+      node.add(page);
+    }
+  };
+  for (int buffer = 0; buffer < 2; ++buffer) {
+    fill(kPages);
+    node.cluster.save(0, kWorker);
+  }
+  for (PageIndex page = 0; page <= kPages; ++page) node.cluster.load(1, node.segment, page);
+  fill(1);
+  node.cluster.run_for(10ms);
+  const Cache& reader = node.cluster.nodes[1].cache;
+  EXPECT_EQ(reader.right(node.segment, kPages - 1), std::nullopt);
+  EXPECT_EQ(reader.right(node.segment, kPages), Access::Read);
 }
 
 TEST(Sparing, AReleaseDoesNotWaitUntilADetachedModelIsDropped) {

@@ -16,7 +16,8 @@ class Sparing {
       : clock_(clock),
         holdings_(holdings),
         saver_(saver),
-        rewrites_(clock, memory, holdings, saver, outbox) {}
+        rewrites_(clock, memory, holdings, saver, outbox),
+        sweeps_(holdings, saver, outbox) {}
 
   // `right` is what the node has of the page.
   void on_fault(const Fault& fault, std::optional<Access> right);
@@ -65,7 +66,7 @@ class Sparing {
   Writers& writers_ = saver_.writers();
   Regains& regains_ = saver_.regains();
   RewriteWatch rewrites_;
-  Sweeps sweeps_{holdings_, saver_};
+  Sweeps sweeps_;
   std::map<uint32_t, Process> processes_;
   absl::flat_hash_map<uint32_t, uint32_t> process_of_;
   absl::btree_set<uint32_t> awaited_;  // by the last release

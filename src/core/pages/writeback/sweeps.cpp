@@ -10,6 +10,7 @@ constexpr unsigned kLongestPause = 256;
 
 // In pages. A thread's first sweep must be long, since nothing shows yet whether it makes a second pass.
 constexpr uint64_t kShortestSweep = kExtentPages / 2;
+constexpr uint64_t kShortestPiece = 8;
 constexpr uint64_t kShortestFirstSweep = 16 * uint64_t{kExtentPages};
 
 // The pages of a longer pass would go quiet before the next, and be saved anyway.
@@ -52,6 +53,7 @@ void Sweeps::on_opened(const Fault& fault, const ExtentId& extent, const PageSet
     thread.sweeps.erase(thread.sweeps.begin());
   }
   sweep.end = std::max(sweep.end, run.end());
+  if (has_fault && ++sweep.faults == 1 && run.count >= kShortestPiece) forewarn(sweep, thread);
   const uint64_t shortest = thread.has_released ? kShortestSweep : kShortestFirstSweep;
   const bool is_cheap = saver_.regains().of(fault.process).page_cost <= kDearestPage;
   // Each part of an extent would be a message, so only the end of a sweep saves one.
@@ -68,6 +70,18 @@ void Sweeps::on_opened(const Fault& fault, const ExtentId& extent, const PageSet
     sweep.unsaved = passed.end();
   }
   thread.sweeps.push_back(sweep);
+}
+
+// A program that fills a buffer piece by piece, with system calls between, has a proof for only one piece.
+// Recalling the readers' copies of the rest risks nothing.
+void Sweeps::forewarn(const Sweep& sweep, const Thread& thread) {
+  if (thread.lengths[0] != thread.lengths[1]) return;
+  const PageIndex end = sweep.first + std::min(thread.lengths[0], kShortestFirstSweep);
+  for (uint64_t index = (sweep.end - 1) / kExtentPages + 1; index < end / kExtentPages; ++index) {
+    const Holding* holding = holdings_.find({sweep.segment, index});
+    if (holding != nullptr && (holding->writable | holding->asked()).none())
+      outbox_.send(holding->shard, Forewarn{holding->id});
+  }
 }
 
 // It follows the short times, since a long one may include a wait.
@@ -89,10 +103,12 @@ uint64_t Sweeps::pages_swept(uint32_t id) const {
 
 Time Sweeps::passes_by(uint32_t id) const {
   const auto found = threads_.find(id);
-  if (found == threads_.end()) return {};
+  if (found == threads_.end() || found->second.sweeps.empty()) return {};
   const Thread& thread = found->second;
   const Duration usual = thread.page_time * std::max<int64_t>(thread.opened, kShortestSweep);
-  if (!thread.has_released || thread.pause > 0 || thread.opened == 0 || usual > kLongestPass) return {};
+  const Sweep& latest = thread.sweeps.back();
+  const bool comes_in_bulk = latest.end >= latest.first + kMargin * latest.faults;
+  if (!thread.has_released || thread.pause > 0 || !comes_in_bulk || usual > kLongestPass) return {};
   return thread.opened_at + kPatience * usual;
 }
 
@@ -102,7 +118,10 @@ void Sweeps::on_release(uint32_t id, Time now) {
   Thread& thread = found->second;
   note_pace(thread, now);
   const auto is_long = [](const Sweep& sweep) { return sweep.end >= sweep.first + kShortestSweep; };
-  if (std::ranges::none_of(std::exchange(thread.sweeps, {}), is_long)) return;
+  const auto sweeps = std::exchange(thread.sweeps, {});
+  const auto* first = std::ranges::find_if(sweeps, is_long);
+  if (first == sweeps.end()) return;
+  thread.lengths = {first->end - first->first, thread.lengths[0]};
   thread.has_released = true;
   thread.pause -= std::min(thread.pause, 1U);
 }
