@@ -66,6 +66,11 @@ bool has_private_page(const os::Fd& pagemap, uint64_t start, uint64_t end) {
   return ioctl(pagemap.get(), _IOWR('f', 16, PagemapScan), &scan) > 0;
 }
 
+void StaleCopies::Search::add(pages::SegmentId segment, pages::PageRange range) {
+  for (auto extent = pages::ExtentId::of(segment, range.first); extent.first_page() < range.end(); ++extent.index)
+    wanted[{segment, extent.first_page()}] |= extent.clip(range);
+}
+
 bool StaleCopies::has_readers(pages::SegmentId segment) const {
   return !segments_.private_users(segment).empty();
 }
@@ -73,18 +78,14 @@ bool StaleCopies::has_readers(pages::SegmentId segment) const {
 StaleCopies::Ticket StaleCopies::before_writing(pages::SegmentId segment,
                                                 std::span<const pages::PageRange> ranges) {
   if (!has_readers(segment)) return 0;
-  for (const pages::PageRange range : ranges) {
-    const auto extent = pages::ExtentId::of(segment, range.first);
-    urgent_.wanted[{segment, extent.first_page()}] |= extent.clip(range);
-  }
+  for (const pages::PageRange range : ranges) urgent_.add(segment, range);
   const Ticket ticket = urgent_.begun + 1;
   poll();
   return ticket;
 }
 
 void StaleCopies::on_writable(pages::SegmentId segment, pages::PageRange range) {
-  const auto extent = pages::ExtentId::of(segment, range.first);
-  repeated_.wanted[{segment, extent.first_page()}] |= extent.clip(range);
+  repeated_.add(segment, range);
 }
 
 bool StaleCopies::is_looking_at(const pages::Leaving& leaving) const {

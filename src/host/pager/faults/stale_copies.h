@@ -57,6 +57,8 @@ class StaleCopies {
 
   // Goes in rounds. Each looks at all that was wanted when it began.
   struct Search {
+    void add(pages::SegmentId segment, pages::PageRange range);
+
     Extents wanted;
     Extents left;                         // of this round
     Extents batch;                        // taken from those, and all of one segment
