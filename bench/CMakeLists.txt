@@ -6,6 +6,8 @@ add_executable(sysv-bench main.cpp)
 target_link_libraries(sysv-bench PRIVATE ks_bench CLI11::CLI11)
 add_executable(held-floor held_floor/main.cpp)
 target_link_libraries(held-floor PRIVATE ks_bench ks_fuse ks_transport CLI11::CLI11)
+add_executable(save-floor save_floor/main.cpp)
+target_link_libraries(save-floor PRIVATE ks_transport)
 
 add_library(static_calls OBJECT static_calls.c)
 target_compile_definitions(static_calls PRIVATE _GNU_SOURCE)
