@@ -1,22 +1,23 @@
 // save-floor WRITERS MEGABYTES STEPS
 //
-// Does only the work that no strict save can avoid, with no agent and no protocol. At each step a writer opens
-// and rewrites its slab, a megabyte at a time. Behind it a thread protects, copies, ciphers and sends each
-// megabyte, and another receives and deciphers it. All writers then meet.
+// Does only the work that no strict save can avoid, with no agent and no protocol. At each step a writer
+// opens and rewrites its slab, a megabyte at a time. Behind it a thread protects, copies, ciphers and sends
+// each megabyte, and another receives and deciphers it. All writers then meet.
 
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/userfaultfd.h>
 #include <netinet/tcp.h>
+#include <semaphore.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
-#include <sys/time.h>
-#include <semaphore.h>
 #include <sys/syscall.h>
+#include <sys/time.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <thread>
 #include <vector>
 
@@ -41,7 +42,8 @@ class Writer {
     slab_ = static_cast<char*>(mmap(nullptr, size_, PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(), 0));
     uffdio_api api{.api = UFFD_API, .features = UFFD_FEATURE_WP_HUGETLBFS_SHMEM};
     must(ioctl(guard_.get(), UFFDIO_API, &api), "start a userfaultfd");
-    uffdio_register range{.range = {reinterpret_cast<uint64_t>(slab_), size_}, .mode = UFFDIO_REGISTER_MODE_WP};
+    uffdio_register range{.range = {reinterpret_cast<uint64_t>(slab_), size_},
+                          .mode = UFFDIO_REGISTER_MODE_WP};
     must(ioctl(guard_.get(), UFFDIO_REGISTER, &range), "guard a slab");
 
     const os::Fd door = transport::bound_socket(SOCK_STREAM, {INADDR_LOOPBACK, 0});
@@ -63,7 +65,8 @@ class Writer {
     for (int step = 0; step < steps; ++step) {
       for (size_t at = 0; at < size_; at += kExtent) {
         set_protection(at, 0);
-        for (uint64_t& word : std::span(reinterpret_cast<uint64_t*>(slab_ + at), kExtent / sizeof(uint64_t))) ++word;
+        for (uint64_t& word : std::span(reinterpret_cast<uint64_t*>(slab_ + at), kExtent / sizeof(uint64_t)))
+          ++word;
         sem_post(&written_);
       }
       sem_wait(&saved_);
@@ -97,7 +100,8 @@ class Writer {
     std::string sealed(kPiece / TlsRecords::kMostText * kRecord, 0);
     for (size_t done = 0; done < steps * size_;) {
       KS_CHECK(recv(in_.get(), sealed.data(), sealed.size(), MSG_WAITALL) == std::ssize(sealed));
-      TlsRecords records(transport::Secret{});  // new for each piece, so that no change of key shifts the records
+      TlsRecords records(
+          transport::Secret{});  // new for each piece, so that no change of key shifts the records
       for (size_t at = 0; at < sealed.size(); at += kRecord, done += TlsRecords::kMostText)
         KS_CHECK(records.open({&sealed[at], kRecord}, &second_copy_[done % size_]) == TlsRecords::kMostText);
       if (done % size_ == 0) sem_post(&saved_);
@@ -106,7 +110,8 @@ class Writer {
 
   size_t size_;
   os::Fd file_{must(memfd_create("slab", 0), "create a memfd")};
-  os::Fd guard_{static_cast<int>(must(syscall(SYS_userfaultfd, UFFD_USER_MODE_ONLY), "create a userfaultfd"))};
+  os::Fd guard_{
+      static_cast<int>(must(syscall(SYS_userfaultfd, UFFD_USER_MODE_ONLY), "create a userfaultfd"))};
   os::Fd out_{must(socket(AF_INET, SOCK_STREAM, 0), "create a socket")};
   os::Fd in_;
   char* slab_ = nullptr;
@@ -147,6 +152,6 @@ int main(int count, char** words) {
   timeval busy{};
   timeradd(&used.ru_utime, &used.ru_stime, &busy);
   const double pages = 256.0 * writers * megabytes * steps;
-  fmt::print("{:.1f} ms a step, {:.2f} GB/s in all, {:.1f} us of processor time a page\n", 1e3 * seconds / steps,
-             4096 * pages / seconds / 1e9, (1e6 * busy.tv_sec + busy.tv_usec) / pages);
+  fmt::print("{:.1f} ms a step, {:.2f} GB/s in all, {:.1f} us of processor time a page\n",
+             1e3 * seconds / steps, 4096 * pages / seconds / 1e9, (1e6 * busy.tv_sec + busy.tv_usec) / pages);
 }

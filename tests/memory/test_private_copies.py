@@ -52,6 +52,21 @@ def test_a_private_copy_hides_no_unsaved_write(cluster):
         assert copier.ask("load", 700) in (7, None)
 
 
+def test_a_private_copy_hides_no_write_of_a_run_that_crosses_extents(cluster):
+    writer = Puppet(cluster, 0)
+    for edge in range(256, 4096, 512):
+        for _ in range(2):
+            writer.ask("fill", edge - 20, 40)
+            writer.ask("store", edge + 5, 0)
+            assert writer.ask("release", 0) == 0
+        copier = Puppet(cluster, 0, SHM_RDONLY)
+        copier.ask("load", edge + 5)
+        make_a_copy(copier, edge + 5)
+        writer.ask("fill", edge - 20, 40)
+        with contextlib.suppress(BrokenPipeError):
+            assert copier.ask("load", edge + 5) != 0
+
+
 def test_a_process_is_killed_for_a_copy_of_a_page_that_never_goes_quiet(cluster):
     writer, copier = Puppet(cluster, 0), Puppet(cluster, 0, SHM_RDONLY)
     assert writer.ask("churn", 700, 7) == 7

@@ -14,7 +14,8 @@ class Sweeps {
   // Pages that stay writable behind the thread, for the row or plane that it is in.
   static constexpr unsigned kMargin = 48;
 
-  Sweeps(Holdings& holdings, Saver& saver, Outbox& outbox) : holdings_(holdings), saver_(saver), outbox_(outbox) {}
+  Sweeps(Holdings& holdings, Saver& saver, Outbox& outbox)
+      : holdings_(holdings), saver_(saver), outbox_(outbox) {}
 
   // The thread can now write these pages. It `goes_back` if it has written some since its release.
   void on_opened(const Fault& fault, const ExtentId& extent, const PageSet& pages, bool goes_back, Time now);
@@ -43,7 +44,7 @@ class Sweeps {
     bool has_released = false;             // a sweep
     unsigned pause = 0;                    // releases of sweeps, until it is tried again
     unsigned next_pause = 4;
-    Duration page_time = 1s;  // what it usually takes to write one
+    Duration page_time = 1s;            // what it usually takes to write one
     std::array<uint64_t, 2> lengths{};  // of the sweeps that it released last
     Time opened_at;
     unsigned opened = 0;  // pages, at its last fault

@@ -67,7 +67,8 @@ bool has_private_page(const os::Fd& pagemap, uint64_t start, uint64_t end) {
 }
 
 void StaleCopies::Search::add(pages::SegmentId segment, pages::PageRange range) {
-  for (auto extent = pages::ExtentId::of(segment, range.first); extent.first_page() < range.end(); ++extent.index)
+  for (auto extent = pages::ExtentId::of(segment, range.first); extent.first_page() < range.end();
+       ++extent.index)
     wanted[{segment, extent.first_page()}] |= extent.clip(range);
 }
 
