@@ -25,6 +25,7 @@ unsigned Regains::on_opened(const Fault& fault, const ExtentId& extent, const Pa
   Process& process = processes_[fault.process];
   Account& account = process.account;
   Pages& known = process.pages[extent];
+  account.extents = process.pages.size();
   const PageSet lost = pages & known.opened;
   account.regained += lost.count();
   account.missing -= std::min<uint64_t>(account.missing, (lost & known.regained).count());
@@ -64,7 +65,7 @@ void Regains::on_own_release(uint32_t id) {
   if (process == processes_.end()) return;
   process->second.pages.clear();
   Account& account = process->second.account;
-  account.waits = account.regained = account.missing = 0;
+  account.waits = account.extents = account.regained = account.missing = 0;
   account.awaited = {};
 }
 

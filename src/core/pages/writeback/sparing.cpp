@@ -68,7 +68,7 @@ bool Sparing::is_restart_due(Process& process, const Regains::Account& account, 
   if (has_grown) process.waits_at_look = account.waits;
   if ((is_new || has_grown) && held <= 2 * account.waits) return true;
   if (is_new) process.silences = kSilencesToTry;
-  const uint64_t price = kRegainedToRestart + 2 * held;
+  const uint64_t price = kRegainedToRestart + 2 * (held + account.extents);  // a restart visits each extent
   return account.regained - process.regained_at_restart >= price ||
          account.awaited - process.awaited_at_restart >
              account.page_cost * held * process.reluctance + kLeastWait;

@@ -93,10 +93,11 @@ void Sweeps::note_pace(Thread& thread, Time now) {
 
 uint64_t Sweeps::pages_swept(uint32_t id) const {
   const auto found = threads_.find(id);
-  if (found == threads_.end() || !found->second.has_released || found->second.pause > 0) return 0;
+  if (found == threads_.end() || found->second.pause > 0) return 0;
+  const uint64_t shortest = found->second.has_released ? kShortestSweep : kShortestFirstSweep;
   uint64_t pages = 0;
   for (const Sweep& sweep : found->second.sweeps) {
-    if (sweep.end >= sweep.first + kShortestSweep) pages += sweep.end - sweep.first;
+    if (sweep.end >= sweep.first + shortest) pages += sweep.end - sweep.first;
   }
   return pages;
 }
