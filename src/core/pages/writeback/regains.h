@@ -19,7 +19,7 @@ class Regains {
   struct Account {
     // Since its own last release.
     uint64_t waits = 0;
-    uint64_t extents = 0;  // in which it has written
+    uint64_t extents = 0;   // in which it has written
     uint64_t regained = 0;  // pages, each as often as it was
     uint64_t missing = 0;   // pages that it has regained before, and lacks now
     Duration awaited{};     // by the releases of others
