@@ -95,6 +95,7 @@ class PageWorkload final : public Workload {
       if (writes && random_.percent(10))
         co_await publish(process, attached.segment, operate(set_, op(0, 1, SEM_UNDO)));
       if (writes && random_.percent(iterating_)) co_await iterate(process, attached.segment, seat);
+      if (writes && random_.percent(iterating_)) co_await count_under_lock(process, attached.segment);
       if (writes && !lazy_ && random_.percent(computing_)) co_await release_beside(process);
     }
   }
@@ -378,16 +379,32 @@ class PageWorkload final : public Workload {
            page < first + slab + 3 && page < page_count_; ++page)
         co_await touch(process, segment, page, page - first <= slab ? Access::Write : Access::Read);
       co_await publish(process, segment, operate(set_, op(0, 1, SEM_UNDO)));
-      const Ops lock{op(1, 0), op(1, 1, SEM_UNDO)};
-      lockers_.insert(&process);
-      const sysv::Result locked = co_await process.call(operate(set_, lock));
-      if (locked.value != 0) co_return unexpected(process, "pages: a lock", locked);
+      co_await lock(process);
       for (PageIndex page = page_count_ - std::min<PageIndex>(page_count_, 3); page < page_count_; ++page) {
         guarded_.insert(page);
         co_await touch(process, segment, page, Access::Write);
       }
       co_await publish(process, segment, operate(set_, op(1, -1, SEM_UNDO)));
       co_await process.sleep(random_.spread(10us, 3ms));
+    }
+  }
+
+  Task lock(Process& process) {
+    const Ops exclude{op(1, 0), op(1, 1, SEM_UNDO)};
+    lockers_.insert(&process);
+    const sysv::Result locked = co_await process.call(operate(set_, exclude));
+    if (locked.value != 0) unexpected(process, "pages: a lock", locked);
+  }
+
+  // Critical sections that are short enough to run at the shard.
+  Task count_under_lock(Process& process, SegmentInfo segment) {
+    for (int left = random_.between(4, 24); left > 0 && carries_on(); --left) {
+      const PageIndex page = random_.below(3) * (page_count_ / 3);
+      co_await lock(process);
+      guarded_.insert(page);
+      co_await count(process, segment, page, random_.percent(90));
+      co_await publish(process, segment, operate(set_, op(1, -1, SEM_UNDO)));
+      co_await process.sleep(random_.spread(10us, 30ms));
     }
   }
 

@@ -108,12 +108,18 @@ class Directory final : public Machine {
 
   void run(const Origin& from, RemoteExec exec, Step& step) {
     const ExtentId id = ExtentId::of(exec.segment, exec.page);
-    if (state_.suspects.contains(from) || !state_.heat.pinned_pages(id, step.wall).has(place_of(exec.page))) {
+    const unsigned place = place_of(exec.page);
+    const auto is_pinned = [&] { return state_.heat.pinned_pages(id, step.wall).has(place); };
+    auto extent = state_.extents.find(id);
+    const bool is_welcome = is_pinned() || (exec.under_lock && extent != state_.extents.end() && extent->second.has_room_for(place, step));
+    if (state_.suspects.contains(from) || !is_welcome) {
       KS_PROBE("pages: a remote execution is declined");
       return step.notify(from, encode_notice(RemoteExecResult{exec.token}));
     }
-    auto extent = state_.extents.try_emplace(id).first;
-    extent->second.exec(from, std::move(exec));
+    extent = state_.extents.try_emplace(id).first;
+    const bool foreign = !extent->second.written_by(from.node).has(place);
+    if (foreign && !is_pinned()) state_.heat.count_conflict(id.segment, exec.page, from.node, 1, step.wall);
+    extent->second.exec({.origin = from, .exec = std::move(exec), .pinned = is_pinned(), .foreign = foreign});
     advance(extent, step);
   }
 

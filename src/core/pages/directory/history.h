@@ -11,6 +11,7 @@ namespace keyspan::pages {
 class History {
  public:
   PageSet written() const;
+  PageSet written_by_others(NodeId node) const;
 
   // Pages that hold nobody's data. In a lazy segment, also those that hold this node's, or that were last
   // written under `lock`.
@@ -46,8 +47,6 @@ class History {
     bool none() const { return (unchanged | changed_once | subscribed).none(); }
     KS_FIELDS(unchanged, changed_once, subscribed)
   };
-
-  PageSet written_by_others(NodeId node) const;
 
   absl::btree_map<NodeId, PageSet> last_writers_;  // of each page that may hold anyone's data, zeros included
   absl::btree_map<Lock, PageSet> locks_;           // under which pages were last written

@@ -23,21 +23,34 @@ RemoteExecutor::RemoteExecutor(const Settings& settings, const CacheOptions& opt
       outbox_(outbox),
       stats_(stats) {}
 
-bool RemoteExecutor::divert(Fault& fault) {
+// A shard declines an execution unless it has answered the node lately.
+bool RemoteExecutor::is_in_short_section(const Fault& fault) const {
+  if (!options_.pin || !fault.may_exec_remotely || !sections_.should_visit(fault)) return false;
+  const auto heard = heard_.find(home_of(fault));
+  return heard != heard_.end() && clock_.now() - heard->second.at < kLongestExecution * 3 / 4;
+}
+
+bool RemoteExecutor::choose(Fault& fault) {
   fault.may_exec_remotely &= options_.pin;
-  if (pinned_.empty() || !fault.may_exec_remotely) return false;
+  if (!fault.may_exec_remotely || !may_divert(fault)) return false;
   const Time now = clock_.now();
   sweep(now);
-  if (!pinned_.contains({fault.segment, fault.page})) return false;
+  if (!may_divert(fault)) return false;
   const Holding* holding = holdings_.find(ExtentId::of(fault.segment, fault.page));
-  if (holding != nullptr && holding->allowing(fault.access).has(place_of(fault.page))) return false;
+  const unsigned place = place_of(fault.page);
+  if (holding != nullptr && holding->allowing(fault.access).has(place)) return false;
+  if (!is_pinned(fault)) return holding == nullptr || !holding->asked().has(place);
+  if (!pace_of(fault).on_fault(fault, now)) return true;
+  KS_PROBE("pages: a burst takes a pinned page");
+  fault.may_exec_remotely = false;
+  fault.in_burst = true;
+  return false;
+}
 
-  if (pace_of(fault).on_fault(fault, now)) {
-    KS_PROBE("pages: a burst takes a pinned page");
-    fault.may_exec_remotely = false;
-    fault.in_burst = true;
-    return false;
-  }
+bool RemoteExecutor::divert(Fault& fault) {
+  const bool visits = choose(fault);
+  if (!is_pinned(fault)) sections_.on_fault(fault, visits);
+  if (!visits) return false;
   ++stats_.faults;
   memory_.begin_remote_exec(fault);
   return true;
@@ -49,7 +62,8 @@ Pace& RemoteExecutor::pace_of(const Fault& fault) {
   return pace;
 }
 
-void RemoteExecutor::on_grant(const Holding& holding) {
+void RemoteExecutor::on_grant(const Holding& holding, const Moment& moment) {
+  heard_[holding.shard] = {moment, clock_.now()};
   for (const Fault& fault : holding.faults) {
     if (fault.in_burst) pace_of(fault).on_fetched(clock_.now());
   }
@@ -93,9 +107,9 @@ void RemoteExecutor::send(const Fault& fault, RemoteExecution execution) {
     const Duration since = *execution.variables_read - heard.at;
     execution.variables_read = heard.moment.time + since - abs(since) / kClockTolerance;
   }
-  const RemoteExec exec{last_token_,          fault.segment, fault.page,
-                        std::move(execution), may_park,      pace_of(fault).waiting_since(),
-                        heard.moment};
+  const RemoteExec exec{.token = last_token_, .segment = fault.segment, .page = fault.page,
+                        .execution = std::move(execution), .may_park = may_park, .waiting_since = pace_of(fault).waiting_since(),
+                        .heard = heard.moment, .under_lock = !is_pinned(fault)};
   stores ? outbox_.send_after_deaths(home_of(fault), exec) : outbox_.send(home_of(fault), exec);
 }
 
@@ -120,13 +134,17 @@ void RemoteExecutor::on_result(const RemoteExecResult& result) {
   Fault fault = open_.at(result.token);
   if (result.effect.stored) fault.access = Access::Write;
   const PageKey page(fault.segment, fault.page);
-  if (result.registers) {
+  if (result.pinned) {
     pinned_[page] = clock_.now();
-    heard_[home_of(fault)] = {result.moment, clock_.now()};
-    pace_of(fault).on_result(result, clock_.now());
   } else {
     pinned_.erase(page);
   }
+  if (result.registers) {
+    heard_[home_of(fault)] = {result.moment, clock_.now()};
+    pace_of(fault).on_result(result, clock_.now());
+  }
+  sections_.on_result(fault.thread, result.effect.stored && result.foreign);
+  if (!result.registers) sections_.on_fault(fault, false);
   open_.erase(result.token);
   parkable_.erase(result.token);
   memory_.end_remote_exec(fault, result.registers);
@@ -141,6 +159,7 @@ void RemoteExecutor::on_shard_lost(ShardId shard) {
 }
 
 void RemoteExecutor::clear() {
+  sections_ = {};
   pinned_.clear();
   paces_.clear();
   heard_.clear();

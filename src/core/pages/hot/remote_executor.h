@@ -4,6 +4,7 @@
 
 #include "pages/hot/dwell_times.h"
 #include "pages/hot/pace.h"
+#include "pages/hot/short_sections.h"
 #include "pages/writeback/outbox.h"
 
 namespace keyspan::pages {
@@ -18,11 +19,13 @@ class RemoteExecutor {
 
   // Whether a remote execution begins. If not, `fault` says whether one may once the shard has been asked.
   bool divert(Fault& fault);
-  bool is_pinned(const Fault& fault) const { return pinned_.contains({fault.segment, fault.page}); }
+  bool may_divert(const Fault& fault) const { return is_pinned(fault) || is_in_short_section(fault); }
+
+  ShortSections& sections() { return sections_; }
 
   // The shard will not send these pages. The faults that may execute remotely do so.
   void on_pinned(Holding& holding, const PageSet& pages, const Moment& moment);
-  void on_grant(const Holding& holding);
+  void on_grant(const Holding& holding, const Moment& moment);
 
   void send(const Fault& fault, RemoteExecution execution);
 
@@ -43,6 +46,9 @@ class RemoteExecutor {
     Time at;
   };
 
+  bool is_pinned(const Fault& fault) const { return pinned_.contains({fault.segment, fault.page}); }
+  bool is_in_short_section(const Fault& fault) const;
+  bool choose(Fault& fault);
   ShardId home_of(const Fault& fault) const;
   Pace& pace_of(const Fault& fault);
   void end_parking(Token token);
@@ -56,6 +62,7 @@ class RemoteExecutor {
   DwellTimes& holds_;
   Outbox& outbox_;
   CacheStats& stats_;
+  ShortSections sections_;
   absl::btree_map<PageKey, Time> pinned_;  // when a shard last confirmed it
   absl::btree_map<uint32_t, Pace> paces_;  // by thread
   absl::btree_map<ShardId, Heard> heard_;

@@ -10,7 +10,7 @@ void answer(RemoteThreads::RemoteThread& remote_thread, const x86::Effect& effec
   exec.execution.registers.constants.clear();
   step.notify(remote_thread.origin,
               encode_notice(RemoteExecResult{exec.token, std::move(exec.execution.registers), effect,
-                                             exec.waiting_since, awaited, step.moment}));
+                                             exec.waiting_since, awaited, step.moment, remote_thread.pinned, remote_thread.foreign}));
 }
 
 // Its process may be dead by now, and known to be.

@@ -30,7 +30,11 @@ class RemoteThreads {
     bool begun = false;
     uint8_t next = 0;  // the instruction from which it goes on
 
-    KS_FIELDS(origin, exec, arrived, begun, next)
+    // For its RemoteExecResult.
+    bool pinned = false;
+    bool foreign = false;
+
+    KS_FIELDS(origin, exec, arrived, begun, next, pinned, foreign)
   };
 
   // No node may have a right to the page that the remote thread conflicts with. Returns the last node that
