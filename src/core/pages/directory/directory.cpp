@@ -111,15 +111,17 @@ class Directory final : public Machine {
     const unsigned place = place_of(exec.page);
     const auto is_pinned = [&] { return state_.heat.pinned_pages(id, step.wall).has(place); };
     auto extent = state_.extents.find(id);
-    const bool is_welcome = is_pinned() || (exec.under_lock && extent != state_.extents.end() && extent->second.has_room_for(place, step));
+    const bool is_welcome = is_pinned() || (exec.under_lock && extent != state_.extents.end() &&
+                                            extent->second.has_room_for(place, step));
     if (state_.suspects.contains(from) || !is_welcome) {
       KS_PROBE("pages: a remote execution is declined");
       return step.notify(from, encode_notice(RemoteExecResult{exec.token}));
     }
     extent = state_.extents.try_emplace(id).first;
-    const bool foreign = !extent->second.written_by(from.node).has(place);
-    if (foreign && !is_pinned()) state_.heat.count_conflict(id.segment, exec.page, from.node, 1, step.wall);
-    extent->second.exec({.origin = from, .exec = std::move(exec), .pinned = is_pinned(), .foreign = foreign});
+    const bool contended = !is_pinned() && !extent->second.written_by(from.node).has(place);
+    if (contended) state_.heat.count_conflict(id.segment, exec.page, from.node, 1, step.wall);
+    extent->second.exec(
+        {.origin = from, .exec = std::move(exec), .pinned = is_pinned(), .contended = contended});
     advance(extent, step);
   }
 
@@ -155,7 +157,9 @@ class Directory final : public Machine {
       if (const unsigned rivals = extent->second.writers_waiting_for(place))
         state_.heat.count_conflict(id.segment, id.first_page() + place, from.node, rivals, step.wall);
     }
-    if (request.burst) {
+    if (request.access == Access::Read) {
+      state_.heat.count_copies(id, request.needed - request.remote_ok, from, step.wall);
+    } else if (request.burst) {
       state_.heat.count_burst(id, request.needed, from, step.wall);
     } else {
       state_.heat.count_moves(id, request.needed - request.remote_ok, step.wall);

@@ -13,6 +13,7 @@ constexpr uint32_t kHotRate = 50;      // conflicts a second
 constexpr uint32_t kReportedRate = 4;  // a page that was handed on once or twice is not news
 
 // Credit is counted in remote executions.
+constexpr int64_t kCopy = 2;
 constexpr int64_t kMiss = 4;
 constexpr int64_t kMove = 8;
 constexpr int64_t kToPin = 32;
@@ -109,13 +110,23 @@ void Heat::count_conflict(SegmentId segment, PageIndex page, NodeId node, unsign
   entry.pin(now);
 }
 
-void Heat::count_remote_exec(SegmentId segment, PageIndex page, const Origin& from, bool stored,
+bool Heat::count_remote_exec(SegmentId segment, PageIndex page, const Origin& from, bool stored,
                              WallTime now) {
   Entry* entry = find(segment, page);
-  if (entry == nullptr || !entry->pinned) return;
+  if (entry == nullptr || !entry->pinned) return false;
   const bool miss = entry->would_miss(from, stored);
   if (miss) entry->count(from.node, now);
   entry->charge(miss ? 1 - kMiss : 1, now);
+  return miss;
+}
+
+void Heat::count_copies(const ExtentId& extent, const PageSet& pages, const Origin& from, WallTime now) {
+  for (Entry& entry : entries_) {
+    if (!entry.pinned || !entry.is_in(extent) || !pages.has(place_of(entry.page))) continue;
+    // Between two nodes no writers queue, so a page that is copied may as well move.
+    if (entry.nodes.size() <= 2) entry.charge(kMove, now);
+    if (!entry.would_miss(from, false)) entry.charge(kCopy, now);
+  }
 }
 
 // Bursts that overlap keep a page pinned, so that each can finish its critical section there.

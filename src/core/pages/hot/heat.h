@@ -23,7 +23,11 @@ class Heat {
   // `weight` moves of waiting.
   void count_conflict(SegmentId segment, PageIndex page, NodeId node, unsigned weight, WallTime now);
 
-  void count_remote_exec(SegmentId segment, PageIndex page, const Origin& from, bool stored, WallTime now);
+  // Returns whether the page is pinned, and the access would otherwise have been a miss.
+  bool count_remote_exec(SegmentId segment, PageIndex page, const Origin& from, bool stored, WallTime now);
+
+  // A node fetches the `pages` to read them. A pin is to blame only if the node would still have had them.
+  void count_copies(const ExtentId& extent, const PageSet& pages, const Origin& from, WallTime now);
 
   // A thread in a burst takes the `pages` for a while.
   void count_burst(const ExtentId& extent, const PageSet& pages, const Origin& from, WallTime now);

@@ -13,7 +13,7 @@ constexpr int kClockTolerance = 64;  // the shard's clock may lose one part in t
 
 RemoteExecutor::RemoteExecutor(const Settings& settings, const CacheOptions& options, const Clock& clock,
                                Memory& memory, Holdings& holdings, DwellTimes& holds, Outbox& outbox,
-                               CacheStats& stats)
+                               Pins& pins, CacheStats& stats)
     : settings_(settings),
       options_(options),
       clock_(clock),
@@ -21,6 +21,7 @@ RemoteExecutor::RemoteExecutor(const Settings& settings, const CacheOptions& opt
       holdings_(holdings),
       holds_(holds),
       outbox_(outbox),
+      pins_(pins),
       stats_(stats) {}
 
 // A shard declines an execution unless it has answered the node lately.
@@ -32,14 +33,18 @@ bool RemoteExecutor::is_in_short_section(const Fault& fault) const {
 
 bool RemoteExecutor::choose(Fault& fault) {
   fault.may_exec_remotely &= options_.pin;
-  if (!fault.may_exec_remotely || !may_divert(fault)) return false;
   const Time now = clock_.now();
   sweep(now);
-  if (!may_divert(fault)) return false;
+  if (!fault.may_exec_remotely || !may_divert(fault)) return false;
   const Holding* holding = holdings_.find(ExtentId::of(fault.segment, fault.page));
   const unsigned place = place_of(fault.page);
   if (holding != nullptr && holding->allowing(fault.access).has(place)) return false;
-  if (!is_pinned(fault)) return holding == nullptr || !holding->asked().has(place);
+  if (!pins_.has(fault)) return holding == nullptr || !holding->asked().has(place);
+  if (pins_.take_copy(fault)) {
+    fault.wants_copy = true;
+    fault.may_exec_remotely = false;
+    return false;
+  }
   if (!pace_of(fault).on_fault(fault, now)) return true;
   KS_PROBE("pages: a burst takes a pinned page");
   fault.may_exec_remotely = false;
@@ -49,8 +54,9 @@ bool RemoteExecutor::choose(Fault& fault) {
 
 bool RemoteExecutor::divert(Fault& fault) {
   const bool visits = choose(fault);
-  if (!is_pinned(fault)) sections_.on_fault(fault, visits);
+  if (!pins_.has(fault)) sections_.on_fault(fault, visits);
   if (!visits) return false;
+  fault.must_be_brief = !pins_.has(fault);
   ++stats_.faults;
   memory_.begin_remote_exec(fault);
   return true;
@@ -72,7 +78,7 @@ void RemoteExecutor::on_grant(const Holding& holding, const Moment& moment) {
 void RemoteExecutor::sweep(Time now) {
   if (now < next_sweep_) return;
   next_sweep_ = now + kMemory;
-  absl::erase_if(pinned_, [&](const auto& entry) { return now > entry.second + kMemory; });
+  pins_.forget_before(now - kMemory);
   absl::erase_if(paces_, [&](const auto& entry) { return now > entry.second.last_seen() + kMemory; });
 }
 
@@ -82,7 +88,7 @@ void RemoteExecutor::on_pinned(Holding& holding, const PageSet& pages, const Mom
   heard_[holding.shard] = {moment, now};
   std::erase_if(holding.faults, [&](const Fault& fault) {
     if (!fault.may_exec_remotely || !pages.has(place_of(fault.page))) return false;
-    pinned_[{fault.segment, fault.page}] = now;
+    pins_.confirm(fault, now);
     paces_.erase(fault.thread);
     holds_.answered(fault, now);
     holds_.passes().on_mapped(fault, {}, fault.access, now);
@@ -107,9 +113,14 @@ void RemoteExecutor::send(const Fault& fault, RemoteExecution execution) {
     const Duration since = *execution.variables_read - heard.at;
     execution.variables_read = heard.moment.time + since - abs(since) / kClockTolerance;
   }
-  const RemoteExec exec{.token = last_token_, .segment = fault.segment, .page = fault.page,
-                        .execution = std::move(execution), .may_park = may_park, .waiting_since = pace_of(fault).waiting_since(),
-                        .heard = heard.moment, .under_lock = !is_pinned(fault)};
+  const RemoteExec exec{.token = last_token_,
+                        .segment = fault.segment,
+                        .page = fault.page,
+                        .execution = std::move(execution),
+                        .may_park = may_park,
+                        .waiting_since = pace_of(fault).waiting_since(),
+                        .heard = heard.moment,
+                        .under_lock = !pins_.has(fault)};
   stores ? outbox_.send_after_deaths(home_of(fault), exec) : outbox_.send(home_of(fault), exec);
 }
 
@@ -133,17 +144,12 @@ void RemoteExecutor::tick() {
 void RemoteExecutor::on_result(const RemoteExecResult& result) {
   Fault fault = open_.at(result.token);
   if (result.effect.stored) fault.access = Access::Write;
-  const PageKey page(fault.segment, fault.page);
-  if (result.pinned) {
-    pinned_[page] = clock_.now();
-  } else {
-    pinned_.erase(page);
-  }
+  pins_.on_result(fault, result, clock_.now());
   if (result.registers) {
     heard_[home_of(fault)] = {result.moment, clock_.now()};
     pace_of(fault).on_result(result, clock_.now());
   }
-  sections_.on_result(fault.thread, result.effect.stored && result.foreign);
+  sections_.on_result(fault.thread, result.effect.stored && result.contended);
   if (!result.registers) sections_.on_fault(fault, false);
   open_.erase(result.token);
   parkable_.erase(result.token);
@@ -160,7 +166,7 @@ void RemoteExecutor::on_shard_lost(ShardId shard) {
 
 void RemoteExecutor::clear() {
   sections_ = {};
-  pinned_.clear();
+  pins_ = {};
   paces_.clear();
   heard_.clear();
   open_.clear();

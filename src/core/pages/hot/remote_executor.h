@@ -4,22 +4,21 @@
 
 #include "pages/hot/dwell_times.h"
 #include "pages/hot/pace.h"
+#include "pages/hot/pins.h"
 #include "pages/hot/short_sections.h"
 #include "pages/writeback/outbox.h"
 
 namespace keyspan::pages {
 
-// The part of a cache that sends threads to pinned pages. What it knows of pins is only a hint: a shard
-// declines a remote execution to a page that is no longer pinned, and answers a request for one that has
-// become so.
+// The part of a cache that sends threads to pinned pages.
 class RemoteExecutor {
  public:
   RemoteExecutor(const Settings& settings, const CacheOptions& options, const Clock& clock, Memory& memory,
-                 Holdings& holdings, DwellTimes& holds, Outbox& outbox, CacheStats& stats);
+                 Holdings& holdings, DwellTimes& holds, Outbox& outbox, Pins& pins, CacheStats& stats);
 
   // Whether a remote execution begins. If not, `fault` says whether one may once the shard has been asked.
   bool divert(Fault& fault);
-  bool may_divert(const Fault& fault) const { return is_pinned(fault) || is_in_short_section(fault); }
+  bool may_divert(const Fault& fault) const { return pins_.has(fault) || is_in_short_section(fault); }
 
   ShortSections& sections() { return sections_; }
 
@@ -39,14 +38,11 @@ class RemoteExecutor {
   Time next_deadline() const { return parkable_.empty() ? kNever : parkable_.begin()->second; }
 
  private:
-  using PageKey = std::pair<SegmentId, PageIndex>;
-
   struct Heard {
     Moment moment;
     Time at;
   };
 
-  bool is_pinned(const Fault& fault) const { return pinned_.contains({fault.segment, fault.page}); }
   bool is_in_short_section(const Fault& fault) const;
   bool choose(Fault& fault);
   ShardId home_of(const Fault& fault) const;
@@ -61,9 +57,9 @@ class RemoteExecutor {
   Holdings& holdings_;
   DwellTimes& holds_;
   Outbox& outbox_;
+  Pins& pins_;
   CacheStats& stats_;
   ShortSections sections_;
-  absl::btree_map<PageKey, Time> pinned_;  // when a shard last confirmed it
   absl::btree_map<uint32_t, Pace> paces_;  // by thread
   absl::btree_map<ShardId, Heard> heard_;
   absl::btree_map<Token, Fault> open_;

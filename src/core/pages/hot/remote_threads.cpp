@@ -10,7 +10,8 @@ void answer(RemoteThreads::RemoteThread& remote_thread, const x86::Effect& effec
   exec.execution.registers.constants.clear();
   step.notify(remote_thread.origin,
               encode_notice(RemoteExecResult{exec.token, std::move(exec.execution.registers), effect,
-                                             exec.waiting_since, awaited, step.moment, remote_thread.pinned, remote_thread.foreign}));
+                                             exec.waiting_since, awaited, step.moment, remote_thread.pinned,
+                                             remote_thread.contended}));
 }
 
 // Its process may be dead by now, and known to be.
@@ -117,8 +118,8 @@ x86::Effect RemoteThreads::run_one(RemoteThread remote_thread, std::span<char, k
       effect.waiting || effect.looping ? x86::Effect() : forecast(execution, effect.next, page);
   effect.waiting |= ahead.waiting && !ahead.changed;
   if (is_new || !effect.waiting)
-    context.heat.count_remote_exec(exec.segment, exec.page, remote_thread.origin, effect.stored,
-                                   context.step.wall);
+    remote_thread.contended |= context.heat.count_remote_exec(exec.segment, exec.page, remote_thread.origin,
+                                                              effect.stored, context.step.wall);
 
   if (exec.waiting_since && !effect.changed && ahead.changed) {
     turns_.try_emplace(exec.page, Turn{*exec.waiting_since, context.step.moment});

@@ -32,9 +32,9 @@ class RemoteThreads {
 
     // For its RemoteExecResult.
     bool pinned = false;
-    bool foreign = false;
+    bool contended = false;
 
-    KS_FIELDS(origin, exec, arrived, begun, next, pinned, foreign)
+    KS_FIELDS(origin, exec, arrived, begun, next, pinned, contended)
   };
 
   // No node may have a right to the page that the remote thread conflicts with. Returns the last node that

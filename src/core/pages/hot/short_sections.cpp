@@ -19,7 +19,8 @@ constexpr int kLongestRest = 1024;
 bool ShortSections::should_visit(const Fault& fault) const {
   const auto segment = segments_.find(fault.segment);
   const auto found = sections_.find(fault.thread);
-  if (segment == segments_.end() || segment->second.credit < kToVisit || found == sections_.end()) return false;
+  if (segment == segments_.end() || segment->second.credit < kToVisit || found == sections_.end())
+    return false;
   const Section& section = found->second;
   return section.visits == 0 || (section.visits < kMostVisits && !section.fetched &&
                                  section.page == std::pair(fault.segment, fault.page));
@@ -39,7 +40,8 @@ void ShortSections::on_fault(const Fault& fault, bool visits) {
 }
 
 void ShortSections::on_result(uint32_t thread, bool took_over) {
-  if (const auto found = sections_.find(thread); found != sections_.end()) found->second.took_over |= took_over;
+  if (const auto found = sections_.find(thread); found != sections_.end())
+    found->second.took_over |= took_over;
 }
 
 void ShortSections::on_lone_page(SegmentId segment) {

@@ -6,9 +6,9 @@
 
 namespace keyspan::pages {
 
-// Finds the segments in which nodes take turns to update one small record under a lock. Fetching and saving its
-// page take two trips to the shard, where a remote execution takes one. So such a section runs there even if its
-// page is not hot enough to be pinned. See journal/decisions/short-critical-sections.md.
+// Finds the segments in which nodes take turns to update one small record under a lock. Fetching and saving
+// its page take two trips to the shard, where a remote execution takes one. So such a section runs there even
+// if its page is not hot enough to be pinned. See journal/decisions/short-critical-sections.md.
 class ShortSections {
  public:
   // The thread's call may take a lock.

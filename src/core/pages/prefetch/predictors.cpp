@@ -77,7 +77,8 @@ void Predictors::on_miss(Holding& holding, const Prediction& prediction, bool bo
           : prefetcher_.writes_soon(fault.thread, forecast) &&
                 working_sets_.trail(fault.thread).foreseen().has(fault.segment, fault.page, Access::Write);
   requests_.add(fault.thread, holding, PageSet::of(place_of(fault.page)),
-                will_write || bound_to_write ? Access::Write : fault.access, Requests::Basis::Needed);
+                (will_write || bound_to_write) && !fault.wants_copy ? Access::Write : fault.access,
+                Requests::Basis::Needed);
   // If the thread waited for each page of the run, the others would go quiet meanwhile, pass after pass.
   requests_.add(fault.thread, SegmentRange{fault.segment, {fault.page, saved_run}}, Access::Write,
                 Requests::Basis::Ahead);
@@ -331,6 +332,13 @@ Trail::Shown Predictors::choose(const Holding& holding, const Fault& fault, cons
     return {(holding.held - moving).run_around(place) & before_stop, Access::Read};
 
   Trail& trail = working_sets_.trail(fault.thread);
+  // A push foresees its pages, so nothing would be gained by measuring their run.
+  if (const PageSet pushed = sharing_.pushed(holding.id) & holding.held;
+      fault.access == Access::Read && pushed.has(place)) {
+    Footprint run;
+    run.add(holding.id, pushed.run_around(place), Access::Read);
+    trail.foresee(run, false);
+  }
   // A long scan knows its own shape, and measuring its rows again would cost many faults for each.
   const bool known =
       fault.access == Access::Read && scan != nullptr && scan->strided() && scan->length() >= kLengthToRecall;

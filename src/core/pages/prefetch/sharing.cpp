@@ -29,6 +29,7 @@ void Sharing::on_grant(const Grant& grant, Time now) {
     uint8_t& versions = extent.pages[place].versions;
     versions = past.next.has(place) ? std::min<uint8_t>(versions + 1, kVersionsToPush) : 0;
   });
+  extent.pushed = grant.pushed ? extent.pushed | grant.pages : extent.pushed - grant.pages;
   extent.refetched -= grant.pages;
   if (!writes) extent.refetched |= past.unchanged & extent.let_go;
   extent.let_go -= grant.pages;
@@ -73,10 +74,13 @@ void Sharing::on_recall(const ExtentId& id, const PageSet& dropped, const PageSe
                         const WorkingSets& working_sets) {
   if (dropped.none()) return;
   Extent& extent = extents_[id];
+  extent.moving |= dropped;
+  const PageSet idle = (dropped - writable) & extent.used;
+  if (idle.none()) return;
   const bool few = dropped.count() <= kMostToDropOnAHunch;
   std::array<PageSet, WorkingSets::kAges> within;
   for (unsigned age = 0; age < within.size(); ++age) within[age] = working_sets.used_lately(id, age + 1);
-  ((dropped - writable) & extent.used).for_each([&](unsigned place) {
+  idle.for_each([&](unsigned place) {
     Page& page = extent.pages[place];
     Dropping& dropping = page.after(page.last_use);
     if (dropping.doubt > 0) return void(--dropping.doubt);
@@ -87,7 +91,6 @@ void Sharing::on_recall(const ExtentId& id, const PageSet& dropped, const PageSe
       dropping.after = 0;
     }
   });
-  extent.moving |= dropped;
 }
 
 void Sharing::on_let_go(const ExtentId& id, const PageSet& pages) {

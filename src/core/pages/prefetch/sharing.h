@@ -48,6 +48,7 @@ class Sharing {
 
   // Pages that other nodes have taken from this one.
   PageSet moving(const ExtentId& extent) const { return in(extent).moving; }
+  PageSet pushed(const ExtentId& extent) const { return in(extent).pushed; }
   PageSet migratory(const ExtentId& extent) const { return in(extent).migratory; }
 
   // Those of the writable pages that another node wrote last.
@@ -95,6 +96,7 @@ class Sharing {
 
     // Of the present copy or right.
     PageSet used;
+    PageSet pushed;
     PageSet foreign;
     PageSet alone;
     PageSet refetched;  // let go, and unchanged since

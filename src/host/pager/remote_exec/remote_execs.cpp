@@ -51,7 +51,8 @@ bool RemoteExecs::begin(const pages::Fault& fault, HostThread host, Space& space
                         uint64_t address, const FileId& file) {
   if (execs_.contains(fault.thread)) return false;
   std::optional<CodeReader::Reading> code = code_.read(space, host, mapping, address);
-  if (!code || !stops_.stop(host.thread, code->has_siblings)) return false;
+  if (!code || (fault.must_be_brief && x86::has_loop(code->translation->program))) return false;
+  if (!stops_.stop(host.thread, code->has_siblings)) return false;
   execs_[fault.thread] = {fault, host, space.id(), address, std::move(*code), file};
   return true;
 }
