@@ -1,4 +1,4 @@
-foreach(program audience hog mover puppet sweeper taker teller remote_exec)
+foreach(program audience hog ledger mover puppet sweeper taker teller remote_exec)
   add_executable(memory_${program} ${program}.cpp)
   target_include_directories(memory_${program} PRIVATE ${KEYSPAN_HEADERS})
   target_compile_options(memory_${program} PRIVATE -fno-sanitize=all)
