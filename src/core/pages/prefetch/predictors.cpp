@@ -26,14 +26,13 @@ constexpr uint64_t kMostTakenBack = 2 * uint64_t{kExtentPages};
 }  // namespace
 
 Predictors::Predictors(const CacheOptions& options, const Clock& clock, Holdings& holdings, DwellTimes& holds,
-                       Outbox& outbox, Saver& saver, Requests& requests, Sharing& sharing,
+                       Saver& saver, Requests& requests, Sharing& sharing,
                        WorkingSets& working_sets, Prefetcher& prefetcher, Releaser& releaser,
                        const CacheStats& stats)
     : options_(options),
       clock_(clock),
       holdings_(holdings),
       holds_(holds),
-      outbox_(outbox),
       saver_(saver),
       requests_(requests),
       sharing_(sharing),
@@ -95,14 +94,9 @@ void Predictors::ask_ahead(const Fault& fault, const Prediction& prediction) {
   if (scan != nullptr && !guess(fault.thread, *scan) &&
       std::ranges::find(hungry_, fault.thread) == hungry_.end())
     hungry_.push_back(fault.thread);
-  if (fault.access == Access::Write && !foreseen) write_ahead(thread, fault);
   requests_.send(working_sets_.lock_of(fault.thread));
   if (thread.at_random) fetch_in_bulk();
-
-  if (fault.access != Access::Write) return;
-  if (place == 0 && is_lazy(fault.segment)) write_behind(thread, fault, foreseen);
-  if (scan != nullptr && !scan->strided() && scan->length() >= kLengthToWriteBehind)
-    forewarn(*scan, *holdings_.attached(fault.segment));
+  if (fault.access == Access::Write && place == 0 && is_lazy(fault.segment)) write_behind(thread, fault, foreseen);
 }
 
 void Predictors::on_answered(const Fault& fault) {
@@ -160,18 +154,6 @@ void Predictors::come_back_for_ends(Holding& holding) {
     requests_.add(fault.thread, extent, part.used, Access::Write, Requests::Basis::Late);
 }
 
-// A scan loses track of a sweep that comes in rows, or waits long for other pages.
-void Predictors::write_ahead(Thread& thread, const Fault& fault) {
-  const bool is_scanned = std::ranges::any_of(thread.scans.all(), [&](const Scan& scan) {
-    return scan.segment() == fault.segment && scan.access() == Access::Write &&
-           fault.page - scan.position() < scan.ahead().count;
-  });
-  if (is_scanned || !requests_.has_room(Access::Write)) return;
-  const uint64_t count = working_sets_.trail(fault.thread).write_ahead(fault, clock_.now());
-  requests_.add(fault.thread, SegmentRange{fault.segment, {fault.page, count}}, Access::Write,
-                Requests::Basis::Ahead);
-}
-
 // Pages that another node will read can travel while the thread is still writing the next ones.
 void Predictors::write_behind(const Thread& thread, const Fault& fault, bool foreseen) {
   const Trail& trail = working_sets_.trail(fault.thread);
@@ -203,14 +185,6 @@ void Predictors::fetch_in_bulk() {
       requests_.add(0, *extent, PageSet::all(), Access::Read, Requests::Basis::Guessed);
   }
   requests_.send();
-}
-
-// An extent of which this node has no copy is probably untouched.
-void Predictors::forewarn(Scan& scan, const SegmentInfo& segment) {
-  while (const std::optional<uint64_t> index = scan.next_to_forewarn()) {
-    const Holding* holding = holdings_.find({segment.id, *index});
-    if (holding != nullptr && holding->writable.none()) outbox_.send(holding->shard, Forewarn{holding->id});
-  }
 }
 
 void Predictors::on_fault(const Fault& fault) {

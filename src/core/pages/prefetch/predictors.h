@@ -32,7 +32,7 @@ class Predictors {
   };
 
   Predictors(const CacheOptions& options, const Clock& clock, Holdings& holdings, DwellTimes& holds,
-             Outbox& outbox, Saver& saver, Requests& requests, Sharing& sharing, WorkingSets& working_sets,
+             Saver& saver, Requests& requests, Sharing& sharing, WorkingSets& working_sets,
              Prefetcher& prefetcher, Releaser& releaser, const CacheStats& stats);
 
   // The steps of a fault, in order. A miss, which must be the holding's latest, asks for its own page too.
@@ -86,11 +86,9 @@ class Predictors {
   uint64_t run_gone_back_to(const Holding& holding, const Fault& fault);
   std::optional<Trail::Shown> choose_proven(const Holding& holding, const Fault& fault);
   void come_back_for_ends(Holding& holding);
-  void write_ahead(Thread& thread, const Fault& fault);
   void write_behind(const Thread& thread, const Fault& fault, bool foreseen);
   bool is_random_read(const Holding& holding, const Fault& fault, const Scan* scan);
   void fetch_in_bulk();
-  void forewarn(Scan& scan, const SegmentInfo& segment);
   void expose(Holding& holding, const Fault& fault, const PageSet& pages, Access access);
   void expose_and_note(Holding& holding, const Fault& fault, const PageSet& pages, Access access);
   bool is_followed(const Holding& holding, const Fault& fault) const;
@@ -105,7 +103,6 @@ class Predictors {
   const Clock& clock_;
   Holdings& holdings_;
   DwellTimes& holds_;
-  Outbox& outbox_;
   Saver& saver_;
   Requests& requests_;
   Sharing& sharing_;

@@ -230,15 +230,6 @@ PageIndex Scan::run_target(uint64_t limit) const {
   return expected ? std::min(end, expected_end_) : end;
 }
 
-std::optional<uint64_t> Scan::next_to_forewarn() {
-  if (strided() || !writing_.proven()) return std::nullopt;
-  PageIndex end = last_ + std::min(writing_.pages / 2, kMaxReadAhead);
-  if (last_ < expected_end_) end = std::min(end, expected_end_);
-  forewarned_ = std::max(forewarned_, (last_ + kMaxWriteAhead) / kExtentPages + 1);
-  if (forewarned_ >= end / kExtentPages) return std::nullopt;
-  return forewarned_++;
-}
-
 std::optional<PageRange> Scan::next_guess(uint64_t limit) {
   if (paused_) return std::nullopt;
   limit = std::min(limit, writing_.proven() ? std::min(writing_.pages, kMaxWriteAhead) : kMaxReadAhead);

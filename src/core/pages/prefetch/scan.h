@@ -61,9 +61,6 @@ class Scan {
     return {last_, end - std::min(end, last_)};
   }
 
-  // The next extent to be cleared of other nodes' copies, ahead of a long run of writes.
-  std::optional<uint64_t> next_to_forewarn();
-
   // Rows after the present one that are worth mapping with it.
   uint64_t rows_to_map() const { return depth_ > 2 && strided() && trial_width_ == 0 ? depth_ / 2 : 0; }
   PageRange row_ahead(uint64_t distance) const { return row(row_ + distance); }
@@ -114,7 +111,6 @@ class Scan {
   bool abreast_ = false;     // of others, and so no row
   uint64_t depth_ = 0;       // pages or rows that bore the pattern out
   uint64_t asked_ = 0;       // the page or row at which guessing goes on
-  uint64_t forewarned_ = 0;  // the extent at which that goes on
   PageIndex expected_end_ = 0;
   uint64_t expected_rows_ = 0;
   double expected_stride_ = 0;  // and `width_`, if this run turns out to be a row

@@ -14,8 +14,6 @@ constexpr Duration kLongestRound = 1s;
 constexpr unsigned kMostScattered = 24;
 constexpr uint64_t kPrecision = 8;  // an unforeseen run is measured to within this part of its length
 constexpr uint64_t kLongestMeasured = 512;
-constexpr uint64_t kShortestSweep = 8;
-constexpr Duration kPause = 80ms;  // of running, that ends one
 
 constexpr int kEarlyPart = 3;  // of an interval
 constexpr unsigned kMostContested = 2;
@@ -54,23 +52,6 @@ Trail::Run* Trail::run_at(const Fault& fault) {
   return run == runs_.end() ? nullptr : &*run;
 }
 
-// Whole powers of two make for few requests.
-uint64_t Trail::write_ahead(const Fault& fault, Time now) {
-  if (now - began_ - wrote_after_ > kPause) return 0;
-  uint64_t behind = 0;
-  while (behind < kLongestMeasured && behind < fault.page) {
-    const PageIndex last = fault.page - behind - 1;
-    const PageSet written = used_.in(ExtentId::of(fault.segment, last)).written;
-    if (!written.has(place_of(last))) break;
-    behind += place_of(last) + 1 - written.run_start(place_of(last));
-  }
-  uint64_t most = std::min({behind, written_lately_, kLongestMeasured});
-  if (most < kShortestSweep) return 0;
-  if (const Run* run = run_at(fault); run != nullptr && run->foreseen > 0)
-    most = std::min(most, kShortestSweep / 2 + 2 * run->unforeseen);
-  return most - (fault.page + most) % (std::bit_floor(most) / 2);
-}
-
 Trail::Shown Trail::show(const Fault& fault, const PageSet& readable, const PageSet& writable) {
   if (signature_ == 0) signature_ = cue_of({fault.segment, fault.page});
   const ExtentId extent = ExtentId::of(fault.segment, fault.page);
@@ -103,7 +84,6 @@ Trail::Shown Trail::show(const Fault& fault, const PageSet& readable, const Page
   const unsigned end = std::min<uint64_t>(place + step, usable.run_end(place));
   run->faulted = fault.page;
   run->end = extent.first_page() + end;
-  if (foreseen.has(place)) run->foreseen += end - place;
   run->unforeseen = foreseen.has(place) ? 0 : run->unforeseen + end - place;
   return {PageSet::span(place, end), fault.access};
 }
@@ -113,10 +93,7 @@ void Trail::note(const ExtentId& extent, const PageSet& pages, Access access, co
   uses_.push_back(
       {extent, pages, access, now - began_, access == Access::Write ? pages & foreign : PageSet()});
   pages_used_ += (pages - used_.in(extent).used).count();
-  if (access == Access::Write) {
-    if (now - began_ - std::exchange(wrote_after_, now - began_) > kPause) written_lately_ = 0;
-    written_lately_ += pages.count();
-  }
+  has_written_ |= access == Access::Write;
   used_.add(extent, pages, access);
 }
 

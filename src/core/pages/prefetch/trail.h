@@ -41,7 +41,7 @@ class Trail {
   const Footprint& used() const { return used_; }
   const Footprint& foreseen() const { return foreseen_; }
   const std::vector<Start>& starts() const { return starts_; }
-  bool has_written() const { return written_lately_ > 0; }
+  bool has_written() const { return has_written_; }
   uint64_t pages_used() const { return pages_used_; }
 
   // Whether it has begun too many unforeseen runs for them to be measured.
@@ -53,9 +53,6 @@ class Trail {
   // Whether the thread has come round to its own pages, or gone on for too long, without a call.
   bool is_overdue(const Fault& fault, Time now) const;
   bool continues(const Fault& fault) const;
-
-  // How many pages to guess from a write on, if it continues a run that nothing foresaw to go so far.
-  uint64_t write_ahead(const Fault& fault, Time now);
 
   void foresee(const Footprint& pages, bool trusted);
   void start(const Fault& fault, uint64_t habit, Time now);
@@ -92,7 +89,6 @@ class Trail {
     Access access = Access::Read;
     PageIndex faulted = 0;  // last
     PageIndex end = 0;
-    uint64_t foreseen = 0;
     uint64_t unforeseen = 0;  // pages at its end
   };
 
@@ -107,8 +103,7 @@ class Trail {
   unsigned scattered_ = 0;            // unforeseen runs
   unsigned reads_checked_ = 0;        // foreseen runs
   uint64_t pages_used_ = 0;
-  Duration wrote_after_{};       // last
-  uint64_t written_lately_ = 0;  // with no pause
+  bool has_written_ = false;
   Footprint used_;
   Footprint foreseen_;
   Footprint trusted_;
