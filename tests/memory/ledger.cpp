@@ -1,5 +1,5 @@
-// Adds to counters that have a page and a lock each, under a hail of signals, until its input ends. It then prints
-// how often it added. With an argument, it prints the sum of the counters instead.
+// Adds to counters that have a page and a lock each, under a hail of signals, until its input ends. It then
+// prints how often it added. With an argument, it prints the sum of the counters instead.
 
 #include <poll.h>
 #include <sys/sem.h>

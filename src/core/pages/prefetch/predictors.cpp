@@ -26,9 +26,8 @@ constexpr uint64_t kMostTakenBack = 2 * uint64_t{kExtentPages};
 }  // namespace
 
 Predictors::Predictors(const CacheOptions& options, const Clock& clock, Holdings& holdings, DwellTimes& holds,
-                       Saver& saver, Requests& requests, Sharing& sharing,
-                       WorkingSets& working_sets, Prefetcher& prefetcher, Releaser& releaser,
-                       const CacheStats& stats)
+                       Saver& saver, Requests& requests, Sharing& sharing, WorkingSets& working_sets,
+                       Prefetcher& prefetcher, Releaser& releaser, const CacheStats& stats)
     : options_(options),
       clock_(clock),
       holdings_(holdings),
@@ -96,7 +95,8 @@ void Predictors::ask_ahead(const Fault& fault, const Prediction& prediction) {
     hungry_.push_back(fault.thread);
   requests_.send(working_sets_.lock_of(fault.thread));
   if (thread.at_random) fetch_in_bulk();
-  if (fault.access == Access::Write && place == 0 && is_lazy(fault.segment)) write_behind(thread, fault, foreseen);
+  if (fault.access == Access::Write && place == 0 && is_lazy(fault.segment))
+    write_behind(thread, fault, foreseen);
 }
 
 void Predictors::on_answered(const Fault& fault) {

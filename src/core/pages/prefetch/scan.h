@@ -108,9 +108,9 @@ class Scan {
   PageRange mapped_;
   Writing writing_;
   bool paused_ = false;
-  bool abreast_ = false;     // of others, and so no row
-  uint64_t depth_ = 0;       // pages or rows that bore the pattern out
-  uint64_t asked_ = 0;       // the page or row at which guessing goes on
+  bool abreast_ = false;  // of others, and so no row
+  uint64_t depth_ = 0;    // pages or rows that bore the pattern out
+  uint64_t asked_ = 0;    // the page or row at which guessing goes on
   PageIndex expected_end_ = 0;
   uint64_t expected_rows_ = 0;
   double expected_stride_ = 0;  // and `width_`, if this run turns out to be a row
