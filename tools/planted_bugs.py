@@ -110,11 +110,11 @@ BUGS = {
     ),
     "lost-page-reads-stale": Bug("loan.lost = true;", "loan.pages = {};"),
     "remote-exec-leaves-copies": Bug(
-        "if (waiter.purpose == Purpose::ExecToRead) return lent() | summoned();",
-        "if (waiter.exec) return lent() | summoned();",
+        "if (waiter.purpose == Purpose::ExecToRead) return lent();",
+        "if (waiter.thread) return lent();",
     ),
     "remote-exec-ignores-a-writer": Bug(
-        "Purpose::ExecToRead) return lent() |", "Purpose::ExecToRead) return"
+        "Purpose::ExecToRead) return lent();", "Purpose::ExecToRead) return {};"
     ),
     "push-ignores-a-writer": Bug(
         "due - claimed - lent() - lost()", "due - claimed - lost()"
