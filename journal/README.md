@@ -19,6 +19,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [One memory budget for each agent](decisions/memory-budget.md)
 - [Moving a head to its caller](decisions/moving-heads.md)
 - [Putting a page shard's head at its writer](decisions/heads-at-writers.md)
+- [Short critical sections, and copies of pinned pages](decisions/short-critical-sections.md)
 
 ### The council
 
