@@ -49,6 +49,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [Ids and cluster-wide limits](decisions/ids-and-limits.md)
 - [Creation allowances](decisions/creation-allowances.md)
 - [Lending the key table](decisions/lending-keys.md)
+- [Listing only the slots in use](decisions/listing-slots.md)
 - [Key spaces](decisions/key-spaces.md)
 - [Limits and memory for each key space](decisions/space-limits.md)
 - [Snapshots of a key space](decisions/snapshots.md)

@@ -27,6 +27,22 @@ just raises that bound, and the recount that precedes ENOSPC is the recall. A cr
 - **A lost shard's allowance** cannot be recalled, and the recount would repeat without end. A shard that is missing from a recount is
   lost, so its loans are written off, and a reborn shard starts with none.
 
+## Filling a space with private objects
+Five spaces that each created 32,000 private sets and as many queues took twice as long as in 0.4.0. A profile showed three causes beside the cost of a call.
+
+- The last quarter of a limit was never lent, so over a quarter of the creations took three commands. Private objects are dealt to the shards in turn, so their loans do get used, and now only a thirty-second is kept from them.
+  Keys fall unevenly, so their creations still leave the quarter. Lending it would bring recalls sooner.
+- The census summed all 1,024 accounts whenever one of them fell, which was 5% of the agents' time. It now subtracts.
+- Choosing an id made 64 look-ups in trees, about 4%. One pass takes 2.5%.
+
+| Three nodes on four cores of a busy machine | Seconds |
+|---|---|
+| before | 21.5, 25.6, 27.1 |
+| with the first two changes | 17.8 |
+| with all three, and other changes that made every call cheaper | 14.1, 16.9, 20.6 |
+
+Each process now spends about 220 µs on a creation, and five of them share the cores with three agents. The profile is flat, and led by the scheduler.
+
 ## When shard 0 is lost
 The creator takes its question to the next shard that is not lost, which starts ignorant, as a reborn census does. With 2,500
 queues allowed on eight nodes, exactly 2,500 could be made after the loss. The limit can be inexact only around a loss: a permit of

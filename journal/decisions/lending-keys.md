@@ -49,7 +49,21 @@ I expected answers alone to gain little, since a shard knows only its own keys. 
 and a job waits for its last process. Rented clusters have had such machines, so new keys go to everyone.
 
 ## What it gains
-With the same settings on 150 nodes, opening 2,300 existing keys takes 0.6 to 0.8 s, where it took 9.2. A node handles about 2,000 packets, where it handled 79,000.
+The simulated runs have the settings above. The real ones have 8 nodes and 48 processes on four cores of a busy machine, with 1 ms added to each packet. Each figure is one run.
+
+| 2,300 keys | Without loans | With |
+|---|---|---|
+| all open existing keys, twice; 150 simulated nodes | 9.2, 9.2 s | 0.77, 0.61 s |
+| packets that a node handles then | 79,000 | 2,000 |
+| the same on 1,000 simulated nodes | | 1.8, 1.1 s |
+| the same on 8 real nodes | 12.0 s | 1.2 s |
+| all create as they go; 8 real nodes | 12.2 s | 10.4 s |
+| each then removes its share, after either storm | 0.56, 0.44 s | 0.52, 0.55 s |
+
+What is left is serial creation, at three hops a call. One process creates and sets up these objects in 14.7 s on 150 simulated nodes, and 17.8 s on 1,000.
+The simulator never showed the 53 s of the separate machines, where processor time is stolen, so only a run there can say what that storm gains.
+
+A loan also gives EEXIST and EACCES. At first it gave only successes, which left out programs that try an exclusive creation before each plain get.
 
 ## What it costs
 A round of loans is 1,024 commands from each node. A removal of a lent object takes three more hops, and two packets for each borrower. Four rules keep short-lived objects out of that:
@@ -61,6 +75,19 @@ A round of loans is 1,024 commands from each node. A removal of a lent object ta
 
 The worst case that I found is an object that three other nodes open and its creator then removes, again and again. 22 of the first 1,000 removals waited for a recall (`short-lived-objects-are-seldom-lent`).
 
+On three real nodes, one process on each made 24,000 gets. The machine was too busy for times, which varied by a factor of two, so these are the bytes that the agents sent.
+
+| Each process | Without loans | With |
+|---|---|---|
+| creates, opens and removes a new key each time | 20.8, 20.9 MB | 20.7 to 21.4 MB |
+| opens or creates one of 200 shared keys, and removes it one time in 3 | 26.0, 26.8 | 27.1 to 28.9 |
+| one time in 30 | 17.0, 17.1 | 17.3 to 17.9 |
+| one time in 300 | 16.1, 16.2 | 4.8 to 16.3 |
+
+The second row's runs lasted 3 to 6 s, so they mostly show the first rounds, before the rests grow.
+One run of the last row took 34 s, where the others took 2 to 3. I found no cause. The load average was about 100, and in 15 later runs that timed every call, none took over 66 ms.
+
 ## Checks
-`loans_test.cpp` has the table's rows that need no clock, and `src/sim/loan_scenarios.cpp` the terms, cuts and failovers. The last row has no test of its own.
+`loans_test.cpp` has the table's rows that need no clock, and `src/sim/loan_scenarios.cpp` the terms, cuts and failovers.
 In random runs the key workload opens enough keys to borrow. 2,200 seeds passed, and the planted bug `no-recall` failed 20 of the first 113.
+On five real nodes, a removal waited 2.8 s for a borrower that had crashed, and 3.2 s for one that was paused or cut off. The cut-off node answered its last get 0.18 s after the cut.

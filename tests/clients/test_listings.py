@@ -30,6 +30,11 @@ def keys_in(listing):
     return sorted(int(line.split()[0]) for line in listing.splitlines()[1:])
 
 
+def test_a_listing_of_thousands_has_each_object_once(run):
+    run(0, "perl", "-e", "defined semget $_, 1, 01600 or die for 1..1500; semctl semget($_, 1, 0), 0, 0, 0 for 1..300")
+    assert keys_in(run(1, "cat", "/proc/sysvipc/sem")) == list(range(301, 1501))
+
+
 def test_every_kind_of_reader_gets_its_key_spaces_objects(cluster, run, key, tmp_path):
     run_checked(["gcc", "-static", "-x", "c", "-", "-o", tmp_path / "cat"], input=STATIC_CAT)
     cluster.run(0, ["perl", "-e", MAKE, key])

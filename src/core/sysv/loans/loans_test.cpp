@@ -186,6 +186,12 @@ TEST_F(Loans, AWaitingRemovalEndsWithItsNode) {
   EXPECT_EQ(call(ada, Get{Kind::Set, kKey}, 0).value(), id);
 }
 
+TEST_F(Loans, ANodeThatLearnsOfAnExpulsionAsksTheHomesAgain) {
+  borrow(ada);
+  ++c.node(kBorrower).last_expulsion;
+  EXPECT_FALSE(is_lent(ada, {Kind::Queue, 100}));
+}
+
 TEST_F(Loans, ARemovalWaitsForASuspectedBorrowerButNotAnExpelledOne) {
   const int32_t id = make(ada, Kind::Set, kKey);
   borrow(ada);

@@ -49,6 +49,7 @@ class TestCluster {
     Node(const Settings& settings, Origin self) : origin(self), caller(settings, self, clock, *this, *this) {}
 
     void submit(ShardId shard, Bytes command) override { commands[shard].push_back(std::move(command)); }
+    MapVersion horizon() const override { return last_expulsion; }
     Saving begin_call(const SyncCall& call, std::function<void()> saved) override {
       if (!call.releases || saving == Saving::None) return Saving::None;
       saves.push_back(std::move(saved));
@@ -63,6 +64,7 @@ class TestCluster {
     Caller caller;
     bool silent = false;  // nothing reaches it or leaves it
     bool expelled = false;
+    MapVersion last_expulsion = 0;  // of another node, that this one knows of
     Saving saving = Saving::None;
     std::vector<std::function<void()>> saves;
     std::vector<std::pair<SegmentInfo, std::function<void()>>> frees;
