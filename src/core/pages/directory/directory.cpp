@@ -184,6 +184,13 @@ class Directory final : public Machine {
     advance(extent, step);
   }
 
+  void run(const Origin& from, const Forewarn& warning, Step& step) {
+    auto extent = state_.extents.find(warning.extent);
+    if (extent == state_.extents.end()) return;
+    extent->second.forewarn(from, state_.heat.hot_pages(warning.extent, step.wall),
+                            context_of(warning.extent, step));
+  }
+
   // Saved goes out before any new grant of the same pages, so a node never has two versions in doubt.
   void run(const Origin& from, const Return& returned, Step& step) {
     if (returned.rights.any()) step.notify(from, encode_notice(Saved{}));

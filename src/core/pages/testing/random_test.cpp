@@ -193,6 +193,10 @@ class Trial {
   void disturb(size_t index) {
     TestCluster::Node& node = cluster_.nodes[index];
     if (!node.admitted || !node.memory.committed) return heal(index);
+    if (cluster_.below(4) == 0) {  // no scan here is long enough to send one
+      const ExtentId extent = ExtentId::of(segment_, cluster_.below(kPages));
+      node.submit(shard_of(cluster_.settings, extent), encode_command(Forewarn{extent}));
+    }
     switch (cluster_.below(8)) {
       case 0:
         if (!expels_) break;
