@@ -39,7 +39,9 @@ std::optional<Pace::Plan> Pace::on_miss(uint64_t rip, uint64_t stack, uint64_t a
   if (site.until_exploring > 0) --site.until_exploring;
   if (site.until_trying > 0) --site.until_trying;
   if (site.rest > 0) {
-    site.rest -= std::min(site.rest, writes && in_a_row_ >= kShortestSweep ? kHasteInASweep : 1);
+    site.rest -=
+        std::min(site.rest,
+                 writes && in_a_row_ >= kShortestSweep && site.failures < kMostFailures ? kHasteInASweep : 1);
     return std::nullopt;
   }
   planned_ = place;

@@ -13,6 +13,7 @@ using x86::ahead::Span;
 
 // A page of a file is taken to stay in memory for this long after it was read.
 constexpr Duration kPresence = 200ms;
+constexpr size_t kMostToCheck = 32;
 
 auto identity(const KernelMapping& mapping) {
   return std::tie(mapping.start, mapping.end, mapping.first, mapping.inode, mapping.device, mapping.writable);
@@ -28,11 +29,22 @@ void LiveProcess::begin(const Setting& setting) {
   anonymous_.clear();
   if (setting.on_loop != nullptr) return;
   absl::erase_if(read_at_, [&](const auto& entry) { return setting.now - entry.second > kPresence; });
-  listed_ = x86::ahead::parse_regions(os::read_proc(thread_, "maps"), setting.alone);
+  listed_.clear();
+  if (!memory_) memory_ = os::open_proc(thread_, "mem");
+}
+
+void LiveProcess::list_mappings() {
+  listed_ = x86::ahead::parse_regions(os::read_proc(thread_, "maps"), setting_.alone);
   absl::erase_if(known_, [&](const auto& entry) {
     return !std::ranges::binary_search(listed_, entry.first, {}, &Region::start);
   });
-  if (!memory_) memory_ = os::open_proc(thread_, "mem");
+}
+
+void LiveProcess::check_mappings(bool alone) {
+  if (std::exchange(setting_.alone, alone) != alone) known_.clear();
+  if (lately_.size() > kMostToCheck) lately_.clear();
+  checked_.clear();
+  for (const uint64_t address : lately_) checked_.push_back(known_region(address));
 }
 
 void LiveProcess::remember_mappings() {
@@ -45,8 +57,13 @@ void LiveProcess::remember_mappings() {
 }
 
 Region LiveProcess::listed_region(uint64_t address) {
+  for (const Region& region : checked_) {
+    if (region.start <= address && address < region.end) return region;
+  }
+  if (listed_.empty()) list_mappings();
   const auto found = std::ranges::upper_bound(listed_, address, {}, &Region::end);
   if (found == listed_.end() || address < found->start) return {};
+  lately_.insert(found->start);
   if (std::ranges::find(used_, *found) == used_.end()) used_.push_back(*found);
   return *found;
 }

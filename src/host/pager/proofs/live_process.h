@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "os/fd.h"
 #include "pager/address_spaces/memory_map.h"
@@ -30,6 +31,9 @@ class LiveProcess final : public x86::ahead::Process {
   // mappings that it did, for as long as those stay the same.
   void remember_mappings();
 
+  // On the loop, before a proof elsewhere, which then need not list all mappings if it uses no new one.
+  void check_mappings(bool alone);
+
   x86::ahead::Region region(uint64_t address) override;
   bool read_page(uint64_t address, char* out) override;
   bool was_refused() const override { return refused_; }
@@ -40,6 +44,7 @@ class LiveProcess final : public x86::ahead::Process {
     x86::ahead::Region region;
   };
 
+  void list_mappings();
   x86::ahead::Region listed_region(uint64_t address);
   x86::ahead::Region known_region(uint64_t address);
 
@@ -49,10 +54,12 @@ class LiveProcess final : public x86::ahead::Process {
   absl::flat_hash_map<uint64_t, Known> known_;   // private mappings, by their starts
   absl::flat_hash_map<uint64_t, Time> read_at_;  // by page
 
+  absl::flat_hash_set<uint64_t> lately_;  // an address in each mapping that proofs have used
+
   // Of the present proof.
   Setting setting_;
   bool refused_ = false;
-  std::vector<x86::ahead::Region> listed_, used_;
+  std::vector<x86::ahead::Region> checked_, listed_, used_;
   std::vector<x86::ahead::Span> anonymous_;
 };
 

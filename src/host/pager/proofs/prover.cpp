@@ -31,6 +31,8 @@ x86::ahead::ThreadStart start_of(const SleepingThread& thread) {
   return start;
 }
 
+bool is_alone(const SleepingThread& thread) { return thread.users == 1 && thread.has_transfers == 0; }
+
 std::vector<pages::SegmentRange> ranges_of(std::span<const Span> spans, std::span<const Mapping> segments) {
   std::vector<pages::SegmentRange> ranges;
   for (const auto [start, end] : spans) {
@@ -54,7 +56,7 @@ Prospect rest_of_read(const SleepingThread& thread, Space& space, uint64_t addre
 
 x86::ahead::Proof Prover::Tools::prove(const SleepingThread& start, uint64_t address,
                                        const x86::ahead::Effort& effort, LiveProcess::Setting setting) {
-  setting.alone = start.users == 1 && start.has_transfers == 0;
+  setting.alone = is_alone(start);
   process.begin(setting);
   return ahead.prove(process, start_of(start), address, effort);
 }
@@ -96,6 +98,7 @@ void Prover::prove(const pages::Fault& fault, Space& space, HostThread host, uid
   }
 
   if (thread.tools == nullptr) thread.tools.reset(new Tools{{host.process, host.thread}});
+  thread.tools->process.check_mappings(is_alone(*start));
   const std::shared_ptr<Job> job(new Job{fault, space.id(), user, wiring_.now() + kPatience, *start,
                                          std::move(segments), std::move(thread.tools)});
   const bool began = pool_.run([job, address, effort = plan->effort, now = wiring_.now()] {
