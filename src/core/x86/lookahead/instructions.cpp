@@ -7,15 +7,6 @@
 
 namespace keyspan::x86::ahead {
 
-namespace {
-
-// A block that is yet to be allocated is somewhere above all real memory, in a range for each caller.
-constexpr uint64_t kNewBlocks = uint64_t{1} << 55;
-constexpr uint64_t kLargestBlock = uint64_t{1} << 40;
-constexpr uint64_t kBlockNames = 4093;
-
-}  // namespace
-
 void Runner::push(State& state, const Value& value) {
   state.general[kRsp] = state.general[kRsp] - Value{8};
   store(state, state.general[kRsp], 8, value);
@@ -59,9 +50,6 @@ Runner::Flow Runner::run_import(State& state, Op& op) {
   }
   for (const int number : {0, 1, 2, 6, 7, 8, 9, 10, 11}) state.general[number] = kUnknown;
   if (fills) state.general[kRax] = first;
-  if (op.import == Import::Allocate)
-    state.general[kRax] = {
-        kNewBlocks + (state.at.context % kBlockNames) * 4 * kLargestBlock, kLargestBlock, {}, kElsewhere};
   state.known_vectors = 0;
   state.flags.from = Flags::Nothing;
   return go_back(state, op);

@@ -22,7 +22,6 @@ Import import_named(std::string_view library, std::string_view name) {
             " write printf fprintf __printf_chk __fprintf_chk puts fputs fwrite fflush perror kill raise "
             "signal __sysv_signal alarm getpid unlink close "))
     return Import::Harmless;
-  if (library == "libc.so.6" && among(name, " malloc calloc realloc free ")) return Import::Allocate;
   if (library == "libgcc_s.so.1" && among(name, " __mulsc3 __muldc3 __divsc3 __divdc3 __powisf2 __powidf2 "))
     return Import::Pure;
   if (library == "libc.so.6")

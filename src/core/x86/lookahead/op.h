@@ -23,7 +23,7 @@ enum class Do : uint8_t {
 // clang-format on
 
 // What a function of glibc is known to do.
-enum class Import : uint8_t { None, Pure, SinCos, SinCosFloat, Copy, Fill, Allocate, Ipc, Harmless, Ends };
+enum class Import : uint8_t { None, Pure, SinCos, SinCosFloat, Copy, Fill, Ipc, Harmless, Ends };
 
 struct Arg {
   enum Type : uint8_t { None, General, High, Immediate, Memory, Vector, Else };
