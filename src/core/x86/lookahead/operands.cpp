@@ -108,7 +108,7 @@ Value Runner::load(State& state, Op& op, const Value& address, unsigned size, bo
     if (address.now < flag.end && flag.start < address.now + size) return kUnknown;
   }
   const Value value = peek(state, address.now, size);
-  if (depth_ > 0 && !value.unknown()) loads_.push_back({address.now, address.now + size});
+  if (depth_ > 0 && !value.blank()) loads_.push_back({address.now, address.now + size});
   return value;
 }
 

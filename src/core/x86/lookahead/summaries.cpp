@@ -155,6 +155,7 @@ bool Runner::summarize(State& state, FlowGraph& graph, int loop, Haste haste) {
   summary_ = &summary;
   bool done = flood(graph, loop, state, exits);
   summary_ = nullptr;
+  low_part_.arg = {};
   if (summary.met_store) view_.storing_loops().insert(name);
   losses_ += writes_.take().size();
   for (; done && exits.size() > 1; exits.pop_back())
