@@ -15,6 +15,7 @@ constexpr uint8_t kHandshake = 22;
 constexpr uint8_t kApplicationData = 23;
 constexpr std::string_view kHeaderStart = "\x17\x03\x03";
 constexpr std::string_view kKeyUpdate = "\x18\x00\x00\x01\x00"sv;  // that asks for none in return
+constexpr char kSessionTicket = 4;                                 // which any server may send
 constexpr char kKeySize = 16;
 
 // HKDF-Expand-Label with no context, which takes one HMAC for up to 32 bytes.
@@ -91,6 +92,7 @@ std::optional<size_t> TlsRecords::open(std::string_view record, char* out) {
   if (CRYPTO_memcmp(tag.data(), octets(record) + record.size() - tag.size(), tag.size()) != 0)
     return std::nullopt;
   if (out[size] == kApplicationData) return size;
+  if (out[size] == kHandshake && out[0] == kSessionTicket) return 0;
   if (out[size] != kHandshake || std::string_view(out, size) != kKeyUpdate) return std::nullopt;
   update_key();
   return 0;

@@ -15,7 +15,6 @@ class Pair {
  public:
   explicit Pair(TlsSession::Role role) : ours_(context_, role) {
     SSL_CTX_set_ciphersuites(plain_.get(), "TLS_AES_128_GCM_SHA256");
-    SSL_CTX_set_num_tickets(plain_.get(), 0);
     SSL_CTX_set_psk_server_callback(plain_.get(), give_key);
     SSL_CTX_set_psk_client_callback(plain_.get(), [](SSL* ssl, const char*, char* name, unsigned size,
                                                      unsigned char* out, unsigned room) {
