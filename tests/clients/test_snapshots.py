@@ -1,5 +1,6 @@
 """Saving key spaces, and bringing them back."""
 
+import contextlib
 import ctypes
 import re
 import signal
@@ -57,6 +58,23 @@ def restore_once_free(site, *words, **who):
         return not re.search("is in use|is being restored", outcome.stderr) and outcome.stdout + outcome.stderr
 
     return eventually(attempt)
+
+
+@contextlib.contextmanager
+def stopped_at(command, folder, text):
+    """Runs the command in short spells, and keeps it stopped once its main file has the text."""
+    draft = folder / f"{MAIN}.new"
+    while True:
+        command.send_signal(signal.SIGSTOP)
+        if draft.exists() and text in draft.read_bytes():
+            break
+        assert command.poll() is None
+        command.send_signal(signal.SIGCONT)
+        time.sleep(0.001)
+    try:
+        yield
+    finally:
+        command.send_signal(signal.SIGCONT)
 
 
 def records_of(file):
@@ -270,13 +288,44 @@ def test_a_restore_can_replace_settings_that_no_longer_fit(site, name, folder, t
         assert small.perl(name, 1, FIND) == queue
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: failed-restore-removes-empty-space")
 def test_a_failed_restore_leaves_an_empty_space_as_it_was(site, name, folder):
     site.perl(name, 0, MAKE)
     site.space("snapshot", name, folder)
-    site.space("create", f"{name}b", "--memory", "1M")
-    refusal(site, "restore", folder, "--as", f"{name}b")  # the original has the id
-    assert f"{name}b" in site.listed()
+    site.space("create", f"{name}b", "--memory", "1M", "--limit", "msgmni=1", "--owner", BOB)
+    site.space("allow", f"{name}b", "--users", ADA)
+    before = site.listed()[f"{name}b"]
+    for options, complaint in [([], "--renumber"), (["--memory", "900T"], "another quota")]:
+        assert complaint in restore_once_free(site, folder, "--as", f"{name}b", *options)
+        eventually(lambda: site.listed().get(f"{name}b") == before)
+    assert site.perl(f"{name}b", 1, "print map { defined $_ ? 'made ' : $! + 0 } msgget(0, 0600), shmget(0, 2 << 20, 0600)", user=ADA) == "made 12"
+
+
+def test_a_restore_needs_no_room_for_the_quota_that_it_replaces(site, name, folder):
+    room = re.search(r"keep only ([\d.]+) (.)B", refusal(site, "create", name, "--memory", "900T"))
+    most = f"{int(float(room[1]) * 0.7 * 1024 ** 'MGT'.index(room[2]))}M"
+    site.space("create", name, "--memory", most)
+    site.space("snapshot", name, folder)
+    site.space("restore", folder)
+    assert "keep only" in refusal(site, "create", f"{name}b", "--memory", most)
+    site.space("remove", name)
+    site.space("create", name, "--memory", most)
+    site.space("remove", name)
+
+
+def test_a_shutdown_saves_each_files_key_once_for_all_spaces(tmp_path):
+    files = [tmp_path / f"key{number}" for number in range(20)]
+    for file in files:
+        file.touch()
+    find = f"use IPC::SysV 'ftok'; print semget(ftok(\"{tmp_path}/key$_\", 1), 1, %s), ' ' for 0 .. 19"
+    for old in open_site(3):
+        ids = {name: old.perl(name, 0, find % "01600") for name in "abc"}
+        old.cluster.keyspan("shutdown", "--save", tmp_path / "all")
+    assert sum(record[0] == 9 for record in records_of(tmp_path / "all" / MAIN)) == len(files)
+    for new in open_site(3):
+        new.space("restore", tmp_path / "all", "--only", "b")
+        new.space("snapshot", "b", tmp_path / "again")
+        assert sum(record[0] == 9 for record in records_of(tmp_path / "again" / MAIN)) == len(files)
+        assert new.perl("b", 1, find % 0) == ids["b"]
 
 
 def test_a_shutdown_saves_the_spaces_that_remain_while_jobs_begin_and_end(tmp_path):
@@ -287,20 +336,10 @@ def test_a_shutdown_saves_the_spaces_that_remain_while_jobs_begin_and_end(tmp_pa
         for name in names:
             old.space("create", name)
         with subprocess.Popen(old.words("shutdown", 0, "--save", draft.parent)) as shutdown:
-            # It runs in short spells, and stays stopped once it has listed the spaces and begun to save them.
-            while True:
-                shutdown.send_signal(signal.SIGSTOP)
-                if draft.exists() and b"default" in draft.read_bytes():
-                    break
-                assert shutdown.poll() is None
-                shutdown.send_signal(signal.SIGCONT)
-                time.sleep(0.001)
-            try:
+            with stopped_at(shutdown, draft.parent, b"default"):  # it has listed the spaces
                 for name in names:
                     old.space("release", name)
                 old.space("create", "late")
-            finally:
-                shutdown.send_signal(signal.SIGCONT)
             assert shutdown.wait(120) == 0
     for new in open_site(3):
         new.space("restore", draft.parent)

@@ -1,13 +1,16 @@
 """Each key space's limits and memory quota, changed while programs run."""
 
+import contextlib
 import json
 import socket
 import struct
+import subprocess
 import sys
 
 import pytest
 from localcluster import BIN, eventually, run_checked
 from support import read_line
+from test_snapshots import stopped_at
 from test_spaces import ADA, BOB, open_site
 
 MB = 1 << 20
@@ -85,25 +88,67 @@ def test_a_hog_cannot_take_the_memory_of_a_quota(site):
         site.space("remove", space)
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: snapshot-takes-jobs-memory")
-def test_a_job_can_replace_its_segment_while_a_snapshot_is_written(site):
-    pages = 120 * PAGES_PER_MB
-
-    def fill():
-        return site.run("stepper", 0, [BIN / "memory_hog", "fill", 1, pages, 1]).stdout.split()
-
-    alone = fill()
+@contextlib.contextmanager
+def slow_snapshot(site, space):
+    """Keeps a copy, as the command does while it waits for a slow disk. Removes the space at the end."""
     try:
-        with socket.socket(socket.AF_UNIX) as agent:  # as the command is, while it waits for a slow disk
+        with socket.socket(socket.AF_UNIX) as agent:
             agent.connect(str(site.cluster.directory / "node0/run/snapshots.sock"))
-            request = struct.pack("<II7s??I", 0, 7, b"stepper", False, False, 120)  # an admin::CopySpace
+            request = struct.pack(f"<II{len(space)}s??IB", 0, len(space), space.encode(), False, False, 120, 0)  # an admin::CopySpace
             agent.sendall(struct.pack("<I", len(request)) + request)
-            agent.recv(1)
-            site.run("stepper", 0, ["ipcrm", "--all"])
-            assert fill() == alone
+            assert agent.recv(8, socket.MSG_WAITALL)[4:] == bytes(4)  # no error
+            yield
     finally:
-        site.space("remove", "stepper")
-        eventually(lambda: all(node["used_bytes"] < 10 * MB for node in site.cluster.status()["memory"].values()))
+        site.space("remove", space)
+        eventually(lambda: most_used(site) < 10 * MB)
+
+
+def most_used(site):
+    return max(node["used_bytes"] for node in site.cluster.status()["memory"].values())
+
+
+def fill(site, space, key, megabytes):
+    assert site.run(space, 0, [BIN / "memory_hog", "fill", key, megabytes * PAGES_PER_MB, 1]).stdout.split()[1] == "ok"
+
+
+def test_a_job_can_replace_its_segment_while_a_snapshot_is_written(site):
+    fill(site, "stepper", 1, 120)
+    with slow_snapshot(site, "stepper"):
+        site.run("stepper", 0, ["ipcrm", "--all"])
+        fill(site, "stepper", 1, 120)
+
+
+def test_a_job_can_replace_its_messages_while_a_snapshot_is_written(site):
+    send = "msgsnd(msgget($_ % 60 + 1, 01600), pack('q', 1) . 'x' x 500_000, 0) or die $! for 1 .. 220;"
+    site.space("create", "talker", "--limit", "msgmax=1M,msgmnb=4M")
+    site.perl("talker", 0, send)
+    alone = most_used(site)
+    with slow_snapshot(site, "talker"):
+        site.perl("talker", 0, f"msgctl(msgget($_, 0), 0, 0) for 1 .. 30; for (31 .. 60) {{ 1 while msgrcv(msgget($_, 0), $got, 1e6, 0, 04000) }} {send}")
+        assert most_used(site) > 1.5 * alone
+
+
+def test_a_snapshot_fails_when_its_memory_is_needed(site, tmp_path):
+    site.perl("greedy", 0, "semget(0, 32000, 0600) for 1 .. 30")  # so that the command is slow to reach the pages
+    fill(site, "greedy", 1, 120)
+    with slow_snapshot(site, "greedy"):
+        fill(site, "greedy", 1, 120)
+        with subprocess.Popen(site.words("space", 0, "snapshot", "greedy", tmp_path), stderr=subprocess.PIPE, text=True) as second:
+            with stopped_at(second, tmp_path, b"greedy"):
+                fill(site, "greedy", 1, 120)
+                fill(site, "greedy", 2, 2)
+            assert "memory ran short" in second.communicate(timeout=120)[1]
+        assert most_used(site) < 180 * MB  # three versions would take 240
+
+
+def test_a_drain_begins_only_if_the_quotas_still_fit(tmp_path):
+    (tmp_path / "small.toml").write_text("memory_mb = 300\n")
+    for site in open_site(5, "--config", tmp_path / "small.toml"):
+        eventually(lambda: site.space("create", "big", "--memory", "265M", check=False).returncode == 0)
+        site.cluster.keyspan("drain", "--node", 0, "node4")
+        assert "of the key spaces' quotas" in site.cluster.keyspan("drain", "--node", 0, "node3", check=False).stderr
+        site.space("set", "big", "--memory", "150M")
+        site.cluster.keyspan("drain", "--node", 0, "node3", "--no-wait")
 
 
 def test_root_sets_defaults_and_caps(site):

@@ -92,13 +92,15 @@ class Guest:
             keyspan keygen /etc/keyspan/cluster.key
             sed -i 's/^#council = .*/{COUNCIL}/' /etc/keyspan/keyspan.toml
             keyspan doctor >&2
-            systemctl enable --now keyspan
-            for i in {" ".join(map(str, PEERS))}; do
-              systemd-run --unit peer$i --service-type notify -p KillMode=process keyspand --config /etc/keyspan/keyspan.toml \\
-                --name peer$i --listen 127.0.0.$i --run-dir /run/peer$i --data /var/lib/peer$i
-            done
-            keyspan init""")
+            systemctl enable --now keyspan""")
+        self.start_peers(*PEERS)
+        self.sh("keyspan init")
         self.await_rest()
+
+    def start_peers(self, *numbers):
+        for i in numbers:
+            self.sh(f"""systemd-run --unit peer{i} --service-type notify -p KillMode=process keyspand --config /etc/keyspan/keyspan.toml \\
+                --name peer{i} --listen 127.0.0.{i} --run-dir /run/peer{i} --data /var/lib/peer{i}""")
 
     def check_imaging(self, prefix, start_workers=None):
         """Runs the job as the user, with the master on another node than the workers, and then on the bare kernel."""

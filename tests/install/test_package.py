@@ -413,6 +413,22 @@ subprocess.run(["perl", "-e", f"msgsnd(msgget(0xc1c1, 0), pack(q(l! a*), 1, q({w
     assert received(guest, 3) == ["0 300000", "1 300000", "2 300000"]
 
 
+def test_a_job_goes_on_with_fewer_nodes_after_a_saving_shutdown(guest):
+    guest.write("/srv/survey.py", (ROOT / "tests/clients/survey.py").read_bytes())
+    survey = "env KEYSPAN_LOCKS=cluster python3 /srv/survey.py /etc/passwd"
+    image = guest.sh(f"unshare --ipc sh -ec '{survey} load 24; {survey} work'").stdout
+    guest.sh(f"keyspan space create survey --limit msgmnb=1M; keyspan run --space survey -- {survey} load 24", user=True)
+    assert "4 nodes have shut down" in guest.sh("keyspan shutdown --save /srv/saved").stdout
+    eventually(lambda: set(guest.sh("systemctl is-active keyspan peer{2..4}", check=False).stdout.split()) == {"inactive"})
+
+    guest.sh("systemctl start keyspan")
+    guest.start_peers(2, 3)
+    guest.await_rest(3)
+    guest.sh("keyspan space restore /srv/saved")
+    assert guest.sh(f"keyspan run --run-dir /run/peer2 --space survey -- {survey} work", user=True).stdout == image
+    guest.start_peers(4)
+
+
 def test_upgrading_and_removing(guest):
     assert "keyspan drain" in guest.sh("dpkg --install /srv/keyspan.deb", check=False).stderr
     guest.sh("keyspan drain")

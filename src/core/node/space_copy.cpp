@@ -135,7 +135,7 @@ void SpaceCopy::ask_objects(ObjectStep step, std::vector<int32_t> holders,
     }
     statuses.size() == node_.map().settings.object_shards ? next(statuses) : fail(kShardIsLost);
   };
-  node_.caller()->ask(sysv::Copy{0, id_, step, who_, std::move(holders)}, std::nullopt, hear);
+  node_.caller()->ask(sysv::Copy{0, id_, step, who_, std::move(holders), options_.scope}, std::nullopt, hear);
 }
 
 void SpaceCopy::ask_pages(PageStep step, const std::vector<SegmentInfo>& segments,
@@ -157,6 +157,24 @@ void SpaceCopy::ask_pages(PageStep step, const std::vector<SegmentInfo>& segment
       answers[shard] = decode<pages::SnapshotAnswer>(answer, Format::Compact).value();
     next(answers);
   });
+}
+
+void SpaceCopy::evict(Node& node, std::function<void()> done) {
+  const auto unanswered = std::make_shared<size_t>();
+  const auto hear = [unanswered, done = std::move(done)](const auto&) {
+    if (--*unanswered == 0) done();
+  };
+  ++*unanswered;
+  for (ShardId shard = 0; shard < node.map().settings.shard_count(); ++shard) {
+    if (node.bytes_of(shard) == 0) continue;
+    ++*unanswered;
+    if (node.map().settings.holds_pages(shard)) {
+      node.cache().order({{shard, {.step = PageStep::Evict}}}, hear);
+    } else {
+      node.caller()->ask(sysv::Copy{.step = ObjectStep::Evict}, shard, hear);
+    }
+  }
+  hear(nullptr);
 }
 
 void SpaceCopy::read(Node& node, SnapshotId id, ShardId shard, uint64_t piece,

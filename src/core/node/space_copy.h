@@ -17,6 +17,7 @@ class SpaceCopy {
   struct Options {
     bool unlocked = false;     // no process may have a SEM_UNDO adjustment at the instant
     bool keeps_still = false;  // the space stays as it was copied for as long as the copies do
+    sysv::Copy::Scope scope = sysv::Copy::Scope::Both;
   };
 
   struct Share {
@@ -42,6 +43,9 @@ class SpaceCopy {
   using Records = std::optional<std::vector<snapshot::Record>>;
   static void read(Node& node, SnapshotId id, ShardId shard, uint64_t piece,
                    std::function<void(Records)> done);
+
+  // Drops the copies that take memory on this node, whoever asked for them. Reads of those then fail.
+  static void evict(Node& node, std::function<void()> done);
 
  private:
   using Statuses = std::map<ShardId, sysv::CopyStatus>;

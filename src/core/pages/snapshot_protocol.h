@@ -26,6 +26,7 @@ struct SnapshotOrder {
     Read,    // gives one of those
     End,     // ends the hold, and drops the copies
     Insert,  // fills an extent of a segment that is being restored
+    Evict,   // ends every snapshot whose copies take memory here
   };
 
   uint64_t token = 0;

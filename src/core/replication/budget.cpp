@@ -54,6 +54,8 @@ void Budget::on_reading(const MemoryReading& reading) {
     ceiling_ = used() + *reading.last_reserve / 4;
   }
   reading_ = reading;
+  const int64_t uncharged = reading.heap - reading.idle - buffers() - charged_;
+  snapshots_in_heap_ = std::max(of_snapshots_, std::min(snapshots_in_heap_, uncharged));
   if (survivors_ != survivors_for_now_ && !outnumbered_since_) outnumbered_since_ = reading.at;
 }
 
@@ -130,6 +132,11 @@ int64_t Budget::spare_room() const {
 }
 
 void Budget::charge(Account account, int64_t bytes) {
+  if (account == kSnapshots) {
+    of_snapshots_ += bytes;
+    snapshots_in_heap_ = std::max(snapshots_in_heap_, of_snapshots_);
+    return;
+  }
   add(usage_, account, bytes);
   unspent_ -= unspent_of(tag_of(account));
   add(by_space_, tag_of(account), bytes);
@@ -146,7 +153,7 @@ int64_t Budget::hard_limit() const {
 }
 
 // Charges are estimates. Whatever they miss shows in the heap, once that has outgrown the buffers' share.
-int64_t Budget::load() const { return std::max(used(), reading_.heap - reading_.idle - buffers()); }
+int64_t Budget::load() const { return std::max(charged_ + reserved_, reading_.heap - reading_.idle - buffers() - snapshots_in_heap_); }
 
 // What is kept for quotas counts as taken, and users are judged by what they have in other spaces.
 Rationing Budget::rationing() const {
@@ -154,7 +161,8 @@ Rationing Budget::rationing() const {
   const int64_t free = admission_limit() - load() - unspent_;
   const int64_t most = std::max(kTimesFree * free, hard_limit() / kSmallShare);
   Rationing rationing{.everyone = unspent_ > 0 && load() + unspent_ >= copy_limit()};
-  if (charged_ < most && !rationing.everyone) return rationing;
+  if (must_evict_snapshots()) rationing.users.push_back(kSnapshots);
+  if (charged_ < most && !rationing.any()) return rationing;
   absl::btree_map<Uid, int64_t> by_user;
   for (const auto& [account, bytes] : usage_) {
     if (!quotas_.contains(tag_of(account))) by_user[user_of(account)] += bytes;

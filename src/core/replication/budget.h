@@ -47,7 +47,7 @@ class Budget {
   void reserve(int64_t bytes) { reserved_ += bytes; }  // for copies on their way here; negative to release
 
   int64_t limit() const { return reading_.limit; }
-  int64_t used() const { return charged_ + reserved_; }
+  int64_t used() const { return charged_ + reserved_ + of_snapshots_; }
 
   // Large users stop before used() reaches the first, repairs at the second, and everyone at the third.
   int64_t admission_limit() const { return static_cast<int64_t>(static_cast<double>(copy_limit()) * kept()); }
@@ -60,6 +60,9 @@ class Budget {
   int64_t spare_room() const;
   bool fits_beside_repair(int64_t bytes) const { return load() + bytes <= admission_limit(); }
   Rationing rationing() const;
+
+  // Every other judgement overlooks snapshots' copies, so they must go as soon as their memory is needed.
+  bool must_evict_snapshots() const { return of_snapshots_ > 0 && !fits_copy(of_snapshots_); }
 
   // What shard copies and buffers leave.
   int64_t cache_capacity() const;
@@ -81,6 +84,8 @@ class Budget {
   int copies_ = 1;
   int64_t charged_ = 0;
   int64_t reserved_ = 0;
+  int64_t of_snapshots_ = 0;
+  int64_t snapshots_in_heap_ = 0;  // also those that have gone, until the heap shows it
   int nodes_ = 0;
   int staying_ = 0;
   double share_ = 0;   // this node's, of all seats

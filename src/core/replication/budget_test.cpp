@@ -43,6 +43,18 @@ TEST(Budget, TheLargestUserStopsFirstAndARepairStillFits) {
   EXPECT_NEAR(budget.used(), budget.hard_limit(), kMegabyte);
 }
 
+TEST(Budget, SnapshotsTakeNothingFromUsersAndGoBeforeMemoryEnds) {
+  Budget alone = budget_in(map_of(5, 5));
+  Budget beside = alone;
+  grow_until_barred(alone, 1);
+  beside.charge(kSnapshots, alone.used());
+  beside.on_reading({.limit = kLimit, .heap = alone.used()});
+  EXPECT_FALSE(beside.must_evict_snapshots());
+  for (; !beside.rationing().bars(1); beside.charge(1, kMegabyte))
+    ASSERT_TRUE(beside.used() < beside.hard_limit() || beside.must_evict_snapshots());
+  EXPECT_EQ(beside.used(), 2 * alone.used());
+}
+
 TEST(Budget, AQuotaCanBeSpentWhateverOthersHaveTaken) {
   Budget budget = budget_in(map_of(5, 5));
   const auto quota = static_cast<int64_t>(budget.largest_quota(7));

@@ -11,6 +11,7 @@
 #include "model/ids.h"
 #include "model/snapshot_id.h"
 #include "sysv/snapshots/record_stream.h"
+#include "sysv/snapshots/snapshot_protocol.h"
 
 namespace keyspan::admin {
 
@@ -28,8 +29,9 @@ struct CopySpace {
   bool unlocked = false;
   bool keeps_still = false;
   uint32_t patience_s = 0;
+  sysv::Copy::Scope scope = sysv::Copy::Scope::Both;
 
-  KS_FIELDS(name, unlocked, keeps_still, patience_s)
+  KS_FIELDS(name, unlocked, keeps_still, patience_s, scope)
 };
 
 // Anyone who knows the id may ask, on any node.

@@ -55,11 +55,18 @@ void Drains::begin(NodeId node, bool shards_only, const Broadcast::Reply& reply)
   if (shards_only || member.draining) return reply(ask_council(node, shards_only));
   const auto check = [this, node, &map](const Json& answers) {
     require_room(node);
-    if (const int64_t bytes = bytes_without_room(map, node, answers); bytes > 0) {
+    const Shortfall lacking = bytes_without_room(map, node, answers);
+    if (lacking.data > 0) {
       throw std::runtime_error(
           fmt::format("the other nodes have no room for {} MB of the data, so the drain has not begun: add a "
                       "node, or remove objects",
-                      ((bytes - 1) >> 20) + 1));
+                      ((lacking.data - 1) >> 20) + 1));
+    }
+    if (lacking.quotas > 0) {
+      throw std::runtime_error(
+          fmt::format("the other nodes have no room for {} MB of the key spaces' quotas, so the drain has not "
+                      "begun: add a node, or lower one with `keyspan space set`",
+                      ((lacking.quotas - 1) / map.settings.copies >> 20) + 1));
     }
     return ask_council(node, false);
   };

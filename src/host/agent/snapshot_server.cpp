@@ -25,7 +25,7 @@ SnapshotServer::SnapshotServer(os::EventLoop& loop, node::Node& node, KeySpaces&
       watch_(loop.watch(socket_.get(), EPOLLIN | EPOLLET, [this](uint32_t) { accept_one(); })) {}
 
 Time SnapshotServer::next_deadline() const {
-  Time next = kNever;
+  Time next = must_evict() ? Time::min() : kNever;
   for (const auto& [id, client] : clients_) {
     for (const auto& copy : client.copies) next = std::min(next, copy->next_deadline());
   }
@@ -33,6 +33,12 @@ Time SnapshotServer::next_deadline() const {
 }
 
 void SnapshotServer::tick() {
+  if (must_evict()) {
+    is_evicting_ = true;
+    node::SpaceCopy::evict(node_, [this, alive = std::weak_ptr(self_)] {
+      if (!alive.expired()) is_evicting_ = false;
+    });
+  }
   for (const auto& [id, client] : clients_) {
     for (const auto& copy : client.copies) copy->tick();
   }
@@ -154,7 +160,7 @@ void SnapshotServer::copy(Client& client, const admin::CopySpace& request, const
   sysv::Credentials who = client.who;
   who.space = space.id;
   client.copies.push_back(std::make_unique<node::SpaceCopy>(
-      node_, loop_.clock(), secret, who, node::SpaceCopy::Options{request.unlocked, request.keeps_still},
+      node_, loop_.clock(), secret, who, node::SpaceCopy::Options{request.unlocked, request.keeps_still, request.scope},
       request.patience_s * 1s, done));
 }
 
@@ -164,7 +170,7 @@ void SnapshotServer::serve(uint64_t /*id*/, const admin::ReadPiece& request, con
                         [reply](node::SpaceCopy::Records records) {
                           if (records) return reply({.records = std::move(*records)});
                           reply(
-                              {"the cluster has dropped its copy of the space: memory ran short, a shard was "
+                              {"the cluster has dropped its copy of the space: memory ran short and jobs come first, a shard was "
                                "lost, or the space was removed"});
                         });
 }

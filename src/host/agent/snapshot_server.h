@@ -49,6 +49,8 @@ class SnapshotServer {
     os::EventLoop::Watch watch;
   };
 
+  bool must_evict() const { return !is_evicting_ && node_.admission().budget().must_evict_snapshots(); }
+
   void accept_one();
   void on_ready(uint64_t id, uint32_t events);
   bool receive(uint64_t id, Client& client);
@@ -78,6 +80,7 @@ class SnapshotServer {
   std::map<uint64_t, Client> clients_;
   uint64_t last_client_ = 0;
   std::map<pid_t, Writer> writers_;
+  bool is_evicting_ = false;
 };
 
 }  // namespace keyspan::agent

@@ -24,7 +24,7 @@ struct Contents {
   std::optional<snapshot::Policy> policy;
 };
 
-// Calls `take` with the chosen spaces' records.
+// Calls `take` with the chosen spaces' records, and the cluster's that follow the first of them.
 Contents read_main_file(const Options& options, const std::function<void(const snapshot::Record&)>& take) {
   Contents contents;
   bool is_chosen = true;
@@ -35,12 +35,12 @@ Contents read_main_file(const Options& options, const std::function<void(const s
       space->settings = sysv::changed(space->settings, options.settings.parse());
       if (is_chosen) contents.names.push_back(space->name);
     }
-    const bool is_for_root = std::holds_alternative<snapshot::File>(record) ||
-                             std::holds_alternative<snapshot::Device>(record) ||
-                             std::holds_alternative<snapshot::Policy>(record);
-    if (!is_chosen || (is_for_root && geteuid() != 0)) return;
     if (const auto* policy = std::get_if<snapshot::Policy>(&record)) {
-      if (!options.only) contents.policy = *policy;
+      if (geteuid() == 0 && !options.only) contents.policy = *policy;
+    } else if (std::holds_alternative<snapshot::File>(record) || std::holds_alternative<snapshot::Device>(record)) {
+      if (geteuid() == 0 && !contents.names.empty()) take(record);
+    } else if (!is_chosen) {
+      return;
     } else if (const auto* part = std::get_if<snapshot::Part>(&record)) {
       contents.parts.push_back(part->number);
     } else {

@@ -15,6 +15,7 @@ namespace keyspan::cli {
 namespace {
 
 namespace fs = std::filesystem;
+using Scope = sysv::Copy::Scope;
 
 constexpr uint32_t kUsualPatience = 120;  // seconds
 
@@ -96,7 +97,7 @@ std::string save_space(SnapshotLink& link, NewSnapshot& saved, const admin::Copy
       progress.show(fmt::format("{}: {} of {} MB written", request.name,
                                 (saved.bytes_in_parts() - before) >> 20, bytes >> 20));
   };
-  saved.main_file().write(copied.records.at(0));
+  if (request.scope != Scope::Cluster) saved.main_file().write(copied.records.at(0));
   copy_pieces(link, objects, saved.main_file(), show);
   write_pages(link, saved, copied.id, std::move(pages), show);
   return fmt::format(
@@ -146,7 +147,7 @@ SnapshotLink save_cluster(const fs::path& run_dir, const fs::path& folder) {
     unsaved.pop_front();
     const SnapshotFile::Mark start = saved.main_file().mark();
     try {
-      report += save_space(link, saved, {name, false, true, kUsualPatience});
+      report += save_space(link, saved, {name, false, true, kUsualPatience, Scope::Space});
       done.insert(name);
     } catch (const SnapshotLink::Refusal&) {
       unsaved = list_unsaved();
@@ -156,6 +157,8 @@ SnapshotLink save_cluster(const fs::path& run_dir, const fs::path& folder) {
     }
     if (unsaved.empty()) unsaved = list_unsaved();
   }
+  // Last, so that every key of the spaces has its record.
+  save_space(link, saved, {std::string(sysv::kDefaultSpaceName), false, true, kUsualPatience, Scope::Cluster});
   saved.commit();
   fmt::print("{}", report);
   return link;

@@ -7,9 +7,6 @@ namespace {
 
 using Order = SnapshotOrder::Step;
 
-// No user has this id. So copies are rationed as one more user would be.
-constexpr Account kAllCopies = UINT32_MAX;
-
 }  // namespace
 
 bool PageSnapshots::holds(const ExtentRecord& record) const {
@@ -31,6 +28,9 @@ void PageSnapshots::run(const Origin& from, const SnapshotOrder& order,
     return;
   }
   if (order.step == Order::End) drop(order.id, step);
+  for (auto at = snapshots_.begin(); order.step == Order::Evict && at != snapshots_.end();) {
+    if (const auto& [id, snapshot] = *at++; snapshot.charged != 0) drop(id, step);
+  }
   const auto found = snapshots_.find(order.id);
   if (found == snapshots_.end() || found->second.unanswered) return answer(from, order.token, {}, step);
   Snapshot& snapshot = found->second;
@@ -102,8 +102,8 @@ bool PageSnapshots::charge(Snapshot& snapshot, const Extents& extents, Step& ste
     piece.is_shared &= record != extents.end() && record->second.open_grants().empty();
     if (!piece.is_shared) bytes += std::ssize(piece.copy.data.bytes);
   }
-  if (bytes > snapshot.charged && !step.admits(kAllCopies)) return false;
-  step.settle(kAllCopies, snapshot.charged, bytes);
+  if (bytes > snapshot.charged && !step.admits(kSnapshots)) return false;
+  step.settle(kSnapshots, snapshot.charged, bytes);
   return true;
 }
 
@@ -112,7 +112,7 @@ void PageSnapshots::drop(SnapshotId id, Step& step) {
   if (!dropped) return;
   Snapshot& snapshot = dropped.mapped();
   if (snapshot.unanswered) answer(snapshot.taker, *snapshot.unanswered, {}, step);
-  step.settle(kAllCopies, snapshot.charged, 0);
+  step.settle(kSnapshots, snapshot.charged, 0);
 }
 
 }  // namespace keyspan::pages

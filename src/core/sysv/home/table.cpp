@@ -52,6 +52,7 @@ class Table final : public Machine {
     dispatch(from, std::move(*decoded), context);
     resume_after_loans(context);
     assign_jobs(context);
+    snapshots_.charge(step);
     if (checks_every_step) check_invariants(context);
   }
 
@@ -78,6 +79,7 @@ class Table final : public Machine {
     release_held(context);
     resume_after_loans(context);
     if (standing != Standing::Expelled || step.keeper != origin) assign_jobs(context);
+    snapshots_.charge(step);
     if (checks_every_step) check_invariants(context);
   }
 

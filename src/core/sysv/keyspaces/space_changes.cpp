@@ -87,9 +87,8 @@ bool SpaceDirectory::advance_change(const StepContext& context) {
     if (!watchers_.have_all_heard(context)) return false;
     end_change(context);
   } else if (change.stage == Stage::Probe && space.ledger.counted() == 0 && change.call.from != Origin()) {
-    waiting_.push_front(change.call);
-    remove(change.space, context);
-    change_.reset();
+    const Change probe = *std::exchange(change_, std::nullopt);
+    create(probe.call, context, probe.space);
   } else if (restores && !space.restore) {
     fail(EBUSY);
     publish(space);
@@ -135,6 +134,7 @@ size_t SpaceDirectory::end_restores(const Origin& by, std::optional<uint64_t> to
     const Restore restore = *std::exchange(space.restore, std::nullopt);
     if (commit) {
       space.committed = restore.number;
+      if (space.replaces) remove(*std::exchange(space.replaces, std::nullopt), context);
     } else if (space.record.id == kDefaultSpace) {
       space.record.overrides = restore.before;
       watchers_.outdate();
@@ -191,8 +191,14 @@ void SpaceDirectory::lend(Space& space, const StepContext& context) {
 Bytes SpaceDirectory::bulletin(uint64_t version) const {
   Bulletin bulletin{.version = version, .applicant = change_ ? change_->space : kDefaultSpace};
   for (const auto& [id, space] : spaces_) {
-    if (!space.record.overrides.empty())
-      bulletin.spaces.push_back({id, space.record.name, space.record.overrides});
+    Overrides overrides = space.record.overrides;
+    // Only one of the two will stay, so the nodes keep room for the larger quota, and under the new id.
+    if (space.replaces) {
+      const uint64_t kept = quota_of(spaces_.at(*space.replaces).record.overrides);
+      if (kept > quota_of(overrides)) overrides[kMemory] = kept;
+      std::erase_if(bulletin.spaces, [&](const Bulletin::Entry& entry) { return entry.space == space.replaces; });
+    }
+    if (!overrides.empty()) bulletin.spaces.push_back({id, space.record.name, std::move(overrides)});
   }
   return encode(bulletin);
 }

@@ -128,17 +128,17 @@ bool SpaceDirectory::run_on(Space& space, const Call& call, const StepContext& c
   return true;
 }
 
-bool SpaceDirectory::create(const Call& call, const StepContext& context) {
+bool SpaceDirectory::create(const Call& call, const StepContext& context, std::optional<KeySpaceId> replaces) {
   const auto& request = std::get<SpaceCall>(call.request);
   const uint32_t creator = call.subject.credentials.uid;
   const uint32_t owner = request.verb == Verb::Enter ? creator : request.owner;
   const bool restores = request.verb == Verb::Restore;
-  std::optional<Overrides> wanted = within_caps(call, owner, nullptr, context);
+  std::optional<Overrides> wanted = within_caps(call, owner, replaces ? &spaces_.at(*replaces) : nullptr, context);
   if (!wanted) return true;
   const bool is_plain = wanted->empty() && !restores;
   if (change_ && !is_plain) return false;
   if (creator != kRoot) {
-    if (made_by_users_ == kMaxUsersSpaces || made_by_[creator] == kMaxSpacesPerUser) {
+    if (!replaces && (made_by_users_ >= kMaxUsersSpaces || made_by_[creator] >= kMaxSpacesPerUser)) {
       context.reply(call, -ENOSPC);
       return true;
     }
@@ -150,6 +150,7 @@ bool SpaceDirectory::create(const Call& call, const StepContext& context) {
   ids_[request.name] = last_id_;
   Space& space = spaces_[last_id_];
   space.record = {last_id_, request.name, owner, creator, restores ? request.guests : Guests()};
+  space.replaces = replaces;
   is_plain ? grant(call, static_cast<int64_t>(last_id_), context)
            : begin_change(call, space, std::move(*wanted), true);
   return true;
@@ -229,8 +230,9 @@ void SpaceDirectory::remove_for(const Call& call, KeySpaceId id, const StepConte
 void SpaceDirectory::remove(KeySpaceId id, const StepContext& context) {
   Space space = std::move(spaces_.extract(id).mapped());
   space.ledger.refuse_all(context);
-  if (!space.record.overrides.empty()) watchers_.outdate();
-  ids_.erase(space.record.name);
+  if (!space.record.overrides.empty() || space.replaces) watchers_.outdate();
+  if (ids_.at(space.record.name) == id) ids_.erase(space.record.name);
+  if (space.replaces) ids_[space.record.name] = *space.replaces;
   if (const uint32_t creator = space.record.creator; creator != kRoot) {
     if (--made_by_[creator] == 0) made_by_.erase(creator);
     --made_by_users_;

@@ -80,14 +80,16 @@ class SpaceDirectory {
     MemoryLedger ledger;
     std::optional<Restore> restore;
     uint64_t committed = 0;  // see SpaceConfig
+    // An empty space whose name this one has taken for a restore. It gets the name back unless that commits.
+    std::optional<KeySpaceId> replaces;
 
-    KS_FIELDS(record, uses, ledger, restore, committed)
+    KS_FIELDS(record, uses, ledger, restore, committed, replaces)
   };
 
   // In space_directory.cpp. False if the call must wait for the running change.
   bool run(const Call& call, const StepContext& context);
   bool run_on(Space& space, const Call& call, const StepContext& context);
-  bool create(const Call& call, const StepContext& context);
+  bool create(const Call& call, const StepContext& context, std::optional<KeySpaceId> replaces = {});
   void grant(const Call& call, int64_t id, const StepContext& context);
   void leave(const Origin& node, const SpaceCall& request, const StepContext& context);
   void remove_for(const Call& call, KeySpaceId id, const StepContext& context);

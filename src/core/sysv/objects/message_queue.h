@@ -44,6 +44,7 @@ class MessageQueue final : public WaitingRoom {
   bool has_copy(SnapshotId id) const { return copies_.contains(id); }
   bool has_copies() const { return !copies_.empty(); }
   snapshot::Messages read_copy(SnapshotId id, size_t bytes);
+  int64_t footprint_of_copy(SnapshotId id) const { return copies_.at(id).footprint(); }
   void end_copy(SnapshotId id) { copies_.erase(id); }
 
   // Requires that nobody sleeps.

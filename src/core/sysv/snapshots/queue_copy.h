@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include "base/debris.h"
+#include "sysv/keyspaces/shard_spaces.h"
 #include "sysv/protocol.h"
 
 namespace keyspan::sysv {
@@ -20,8 +21,12 @@ class QueueCopy {
   explicit QueueCopy(Ticket last = 0) : last_(last) {}
 
   void on_received(Ticket ticket, const Message& message) {
-    if (read_ < ticket && ticket <= last_) received_.emplace(ticket, message);
+    if (ticket <= read_ || last_ < ticket) return;
+    received_.emplace(ticket, message);
+    footprint_ += message.text.size() + kBytesPerMessage;
   }
+
+  int64_t footprint() const { return static_cast<int64_t>(footprint_); }
 
   // Adds the next ones, until they take `bytes` or there are no more.
   void read(const Messages& queued, size_t bytes, snapshot::Messages& out) {
@@ -33,15 +38,18 @@ class QueueCopy {
       const auto& [ticket, message] = is_gone ? *received_.cbegin() : *live++;
       read_ = ticket;
       out.messages.emplace_back(message.type, message.text);
-      if (is_gone) received_.erase(received_.begin());
+      if (!is_gone) continue;
+      footprint_ -= message.text.size() + kBytesPerMessage;
+      received_.erase(received_.begin());
     }
   }
 
-  KS_FIELDS(last_, read_, received_.contents())
+  KS_FIELDS(last_, read_, footprint_, received_.contents())
 
  private:
   Ticket last_;
   Ticket read_ = 0;
+  uint64_t footprint_ = 0;
   Piecemeal<Messages> received_;
 };
 

@@ -91,6 +91,13 @@ std::vector<Call> ShardSnapshots::release() {
 }
 
 CopyStatus ShardSnapshots::run(const Origin& from, const Copy& order, const StepContext& context) {
+  if (order.step == Copy::Step::Evict) {
+    // One that keeps its space still never grows, and its end would let the job run on unsaved.
+    drop_copies([&](SnapshotId id, const SpaceCopy& copy) {
+      return copy.step != Copy::Step::Keep && footprint_of(id, copy) != 0;
+    });
+    return {};
+  }
   const SpaceCopy& last = copies_[order.id];
   CopyStatus status{.was_held = last.step == Copy::Step::Hold};
   // One that was not yet waiting here may have given its lock back, and must not take the next.
@@ -105,7 +112,7 @@ CopyStatus ShardSnapshots::run(const Origin& from, const Copy& order, const Step
   const absl::btree_set<int32_t> holders = holders_in(contents_.sets, copy.space);
   status.holders.assign(holders.begin(), holders.end());
   if (!status.was_held) return status;
-  const std::vector<snapshot::Record> records = records_of(order.who, status);
+  const std::vector<snapshot::Record> records = records_of(order, status);
   copy.pieces = in_pieces(records);
   for (const snapshot::Record& record : records) {
     if (const auto* queue = std::get_if<snapshot::Queue>(&record)) {
@@ -113,12 +120,19 @@ CopyStatus ShardSnapshots::run(const Origin& from, const Copy& order, const Step
       copy.queues.insert(copy.queues.end(), bytes / kPieceBytes + 1, queue->identity.id);
     }
   }
+  std::ranges::sort(copy.queues);
   status.pieces = copy.pieces.size() + copy.queues.size();
   return status;
 }
 
-std::vector<snapshot::Record> ShardSnapshots::records_of(const Credentials& who, CopyStatus& status) const {
+std::vector<snapshot::Record> ShardSnapshots::records_of(const Copy& order, CopyStatus& status) const {
+  const Credentials& who = order.who;
   std::vector<snapshot::Record> records;
+  if (who.uid == 0 && order.scope != Copy::Scope::Space) {
+    contents_.file_keys.save_to(records);
+    contents_.device_numbers.save_to(records);
+  }
+  if (order.scope == Copy::Scope::Cluster) return records;
   const auto check = [&](const Header& header) {
     status.is_forbidden |= who.uid != 0 && !owns(header, who) && !permits(header, who, kRead);
   };
@@ -140,10 +154,6 @@ std::vector<snapshot::Record> ShardSnapshots::records_of(const Credentials& who,
                                            own.dtime});
   });
   contents_.memos.save_to(records, who.space);
-  if (who.uid == 0) {
-    contents_.file_keys.save_to(records);
-    contents_.device_numbers.save_to(records);
-  }
   if (status.is_forbidden) records.clear();
   return records;
 }
@@ -169,6 +179,21 @@ MessageQueue& ShardSnapshots::queue_of(SnapshotId copy, int32_t id) {
   if (live != nullptr && live->has_copy(copy)) return *live;
   return *std::ranges::find_if(
       removed_, [&](const MessageQueue& queue) { return queue.header.id == id && queue.has_copy(copy); });
+}
+
+int64_t ShardSnapshots::footprint() {
+  int64_t bytes = 0;
+  for (const auto& [id, copy] : copies_) bytes += footprint_of(id, copy);
+  return bytes;
+}
+
+int64_t ShardSnapshots::footprint_of(SnapshotId id, const SpaceCopy& copy) {
+  int64_t bytes = 0;
+  for (const Bytes& piece : copy.pieces) bytes += std::ssize(piece);
+  for (auto at = copy.queues.begin(); at != copy.queues.end(); at = std::ranges::upper_bound(copy.queues, *at))
+    bytes += queue_of(id, *at).footprint_of_copy(id);
+  for (const MessageQueue& queue : removed_) bytes += queue.has_copy(id) ? queue.footprint() : 0;
+  return bytes;
 }
 
 void ShardSnapshots::drop_copies(absl::FunctionRef<bool(SnapshotId, const SpaceCopy&)> is_over) {

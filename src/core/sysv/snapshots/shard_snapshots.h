@@ -49,7 +49,10 @@ class ShardSnapshots {
   Done adopt(const Adopt& order, const StepContext& context);
   void close(const SpaceRange& spaces);
 
-  KS_FIELDS(copies_, restores_, held_, removed_)
+  // Ends each step.
+  void charge(Step& step) { step.settle(kSnapshots, charged_, copies_.empty() ? 0 : footprint()); }
+
+  KS_FIELDS(copies_, restores_, held_, removed_, charged_)
 
  private:
   struct SpaceCopy {
@@ -72,8 +75,10 @@ class ShardSnapshots {
   };
 
   bool must_wait(const Call& call) const;
-  std::vector<snapshot::Record> records_of(const Credentials& who, CopyStatus& status) const;
+  std::vector<snapshot::Record> records_of(const Copy& order, CopyStatus& status) const;
   MessageQueue& queue_of(SnapshotId copy, int32_t id);
+  int64_t footprint();
+  int64_t footprint_of(SnapshotId id, const SpaceCopy& copy);
   void drop_copies(absl::FunctionRef<bool(SnapshotId, const SpaceCopy&)> is_over);
 
   template <class Object>
@@ -85,6 +90,7 @@ class ShardSnapshots {
   std::map<KeySpaceId, Restore> restores_;
   std::vector<Call> held_;
   std::list<MessageQueue> removed_;
+  int64_t charged_ = 0;
 };
 
 }  // namespace keyspan::sysv

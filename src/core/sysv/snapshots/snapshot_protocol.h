@@ -16,15 +16,20 @@ struct Copy {
     Take,      // copies the space, and lets the calls go on
     Keep,      // copies it, and goes on holding them
     End,       // ends the hold, and drops the copy
+    Evict,     // drops every copy that takes memory here
   };
+
+  // Beside the space's own records there are the cluster's, of files and devices, which only root gets.
+  enum class Scope : uint8_t { Both, Space, Cluster };
 
   CallId call = 0;
   SnapshotId id = 0;
   Step step = Step::End;
   Credentials who;               // with the space
   std::vector<int32_t> holders;  // pids, ascending
+  Scope scope = Scope::Both;
 
-  KS_FIELDS(call, id, step, who, holders)
+  KS_FIELDS(call, id, step, who, holders, scope)
 };
 
 struct CopyStatus {
