@@ -4,13 +4,11 @@ import contextlib
 import json
 import socket
 import struct
-import subprocess
 import sys
 
 import pytest
 from localcluster import BIN, eventually, run_checked
 from support import read_line
-from test_snapshots import stopped_at
 from test_spaces import ADA, BOB, open_site
 
 MB = 1 << 20
@@ -90,17 +88,36 @@ def test_a_hog_cannot_take_the_memory_of_a_quota(site):
 
 @contextlib.contextmanager
 def slow_snapshot(site, space):
-    """Keeps a copy, as the command does while it waits for a slow disk. Removes the space at the end."""
-    try:
-        with socket.socket(socket.AF_UNIX) as agent:
-            agent.connect(str(site.cluster.directory / "node0/run/snapshots.sock"))
-            request = struct.pack(f"<II{len(space)}s??IB", 0, len(space), space.encode(), False, False, 120, 0)  # an admin::CopySpace
-            agent.sendall(struct.pack("<I", len(request)) + request)
-            assert agent.recv(8, socket.MSG_WAITALL)[4:] == bytes(4)  # no error
-            yield
-    finally:
+    """Keeps a copy, as the command does while it waits for a slow disk.
+
+    Gives a function that reads a piece from each shard, and returns the errors."""
+
+    def ask(layout, *fields):
+        agent.sendall(struct.pack(f"<I{layout}", struct.calcsize(f"<{layout}"), *fields))
+        size, length = struct.unpack("<II", agent.recv(8, socket.MSG_WAITALL))
+        reply = agent.recv(size - 4, socket.MSG_WAITALL)
+        return reply[:length].decode(), reply[length:]
+
+    def read():
+        start = len(space) + 29  # past a Space record with no settings
+        (copy,) = struct.unpack_from("<Q", copied, start)
+        return {ask("IQHQ", 1, copy, shard, 0)[0] for shard, *_ in struct.iter_unpack("<HQQQ", copied[start + 12 : -16])}
+
+    with socket.socket(socket.AF_UNIX) as agent:
+        agent.connect(str(site.cluster.directory / "node0/run/snapshots.sock"))
+        error, copied = ask(f"II{len(space)}s??IB", 0, len(space), space.encode(), False, False, 120, 0)  # an admin::CopySpace
+        assert not error
+        yield read
+
+
+@pytest.fixture
+def emptied(site):
+    """Removes the spaces that the test has made."""
+    before = set(site.listed())
+    yield
+    for space in set(site.listed()) - before:
         site.space("remove", space)
-        eventually(lambda: most_used(site) < 10 * MB)
+    eventually(lambda: most_used(site) < 10 * MB)
 
 
 def most_used(site):
@@ -111,14 +128,14 @@ def fill(site, space, key, megabytes):
     assert site.run(space, 0, [BIN / "memory_hog", "fill", key, megabytes * PAGES_PER_MB, 1]).stdout.split()[1] == "ok"
 
 
-def test_a_job_can_replace_its_segment_while_a_snapshot_is_written(site):
+def test_a_job_can_replace_its_segment_while_a_snapshot_is_written(site, emptied):
     fill(site, "stepper", 1, 120)
     with slow_snapshot(site, "stepper"):
         site.run("stepper", 0, ["ipcrm", "--all"])
         fill(site, "stepper", 1, 120)
 
 
-def test_a_job_can_replace_its_messages_while_a_snapshot_is_written(site):
+def test_a_job_can_replace_its_messages_while_a_snapshot_is_written(site, emptied):
     send = "msgsnd(msgget($_ % 60 + 1, 01600), pack('q', 1) . 'x' x 500_000, 0) or die $! for 1 .. 220;"
     site.space("create", "talker", "--limit", "msgmax=1M,msgmnb=4M")
     site.perl("talker", 0, send)
@@ -128,17 +145,17 @@ def test_a_job_can_replace_its_messages_while_a_snapshot_is_written(site):
         assert most_used(site) > 1.5 * alone
 
 
-def test_a_snapshot_fails_when_its_memory_is_needed(site, tmp_path):
-    site.perl("greedy", 0, "semget(0, 32000, 0600) for 1 .. 30")  # so that the command is slow to reach the pages
+def test_a_snapshot_fails_only_when_its_memory_is_needed(site, emptied):
     fill(site, "greedy", 1, 120)
-    with slow_snapshot(site, "greedy"):
-        fill(site, "greedy", 1, 120)
-        with subprocess.Popen(site.words("space", 0, "snapshot", "greedy", tmp_path), stderr=subprocess.PIPE, text=True) as second:
-            with stopped_at(second, tmp_path, b"greedy"):
-                fill(site, "greedy", 1, 120)
-                fill(site, "greedy", 2, 2)
-            assert "memory ran short" in second.communicate(timeout=120)[1]
-        assert most_used(site) < 180 * MB  # three versions would take 240
+    with slow_snapshot(site, "greedy") as read:
+        site.run("greedy", 0, ["ipcrm", "--all"])
+        fill(site, "other", 1, 110)
+        assert read() == {""}
+        with slow_snapshot(site, "other"):
+            site.run("other", 0, ["ipcrm", "--all"])
+            fill(site, "greedy", 1, 120)
+            eventually(lambda: most_used(site) < 180 * MB)  # all three would take 233
+            assert "memory ran short" in max(read())
 
 
 def test_a_drain_begins_only_if_the_quotas_still_fit(tmp_path):

@@ -1,6 +1,7 @@
 """Where workers go, why some stay, and what `keyspan ps` shows."""
 
 import collections
+import contextlib
 import ctypes
 import json
 import os
@@ -32,6 +33,7 @@ OBSTACLES = {
     "gains privileges": "os.setresgid(1, 2, 2)",
     "capabilities": "libc.prctl(28, 1, 0, 0, 0)",
     "a mount of its own": "libc.unshare(0x20000); libc.mount(b'none', b'/mnt', b'tmpfs', 0, None)",
+    "lacks the machine's mount": "libc.unshare(0x20000); assert libc.umount2(b'/dev/pts', 2) == 0",
 }
 
 
@@ -138,3 +140,43 @@ def test_a_worker_does_not_get_its_agents_keyring(folder):
         look = f"say(libc.syscall({keyctl}, 11, {key}, None, 0))"
         done = cluster.job(AS_USER + master(f"{look}; wait(start({look!r}))"), nodes="node1")
     assert (done.stdout, places(folder)) == ("-1\n-1\n", ["away"])
+
+
+def test_a_worker_keeps_its_processors_and_io_priority(cluster, folder):
+    one = min(os.sched_getaffinity(0))
+    done = cluster.job(["taskset", "-c", one, "ionice", "-c3", *master("wait(start('say(os.sched_getaffinity(0), libc.syscall(252, 1, 0) >> 13)'))")])
+    assert (done.stdout, places(folder)) == (f"{ {one} } 3\n", ["away"])
+
+
+@contextlib.contextmanager
+def memory_cgroups(*leaves):
+    """Gives the top of a new tree that has these, and the name of its limit."""
+    paths = dict(line.split(":", 2)[1:] for line in Path("/proc/self/cgroup").read_text().split())
+    is_old = "memory" in paths
+    top = (Path("/sys/fs/cgroup/memory" + paths["memory"]) if is_old else Path("/sys/fs/cgroup")) / f"keyspan-test-{os.getpid()}"
+    for leaf in leaves:
+        (top / leaf).mkdir(parents=True)
+    try:
+        if not is_old:
+            for parent in (top, top / "slurm"):
+                (parent / "cgroup.subtree_control").write_text("+memory")
+        yield top, "memory.limit_in_bytes" if is_old else "memory.max"
+    finally:
+        eventually(lambda: subprocess.run(["find", top, "-type", "d", "-delete"], stderr=subprocess.DEVNULL).returncode == 0)
+
+
+def test_a_worker_stays_under_its_callers_cgroup_limits(cluster, folder):
+    with memory_cgroups("plain", "slurm/job_7/step_batch") as (top, limit):
+
+        def job_in(cgroup):
+            show = master("wait(start('os.system(\"cat /proc/self/cgroup\")'))")
+            return cluster.job(show, preexec_fn=lambda: (top / cgroup / "cgroup.procs").write_text("0"))
+
+        assert job_in("plain").stderr == ""
+        for cgroup in ("plain", "slurm/job_7"):
+            (top / cgroup / limit).write_text("900M")
+        assert f"its cgroup limits it with {limit}" in job_in("plain").stderr
+        assert "PrologFlags=Contain" in job_in("slurm/job_7/step_batch").stderr
+        (top / "slurm/job_7/step_extern/user/task_special").mkdir(parents=True)
+        assert "job_7/step_extern" in job_in("slurm/job_7/step_batch").stdout
+    assert places(folder) == ["away", "home", "home", "away"]

@@ -19,7 +19,7 @@ def agree(cluster, folder, code):
     pytest.param("semop({full}, 1)", "semop(full, -1)", id="semop"),
     pytest.param("libc.msgsnd({queue}, bytes([1] * 8), 0, 0)", "libc.msgrcv(queue, (ctypes.c_long * 1)(), 0, 0, 0)", id="msgsnd"),
     pytest.param("ready()", "sigwait([SIGRTMIN])", id="kill"),
-    pytest.param("os.mkdir('done')", "while libc.rmdir(b'done'): pass", id="file", marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: spread-output-comes-late")),
+    pytest.param("os.mkdir('done')", "while libc.rmdir(b'done'): pass", id="file"),
 ])
 def test_output_is_there_when_it_is_announced(cluster, folder, tell, hear):
     agree(cluster, folder, f"""
@@ -69,7 +69,7 @@ def test_a_worker_that_waits_for_its_output_can_be_stopped_and_killed(cluster, f
     """)
 
 
-@pytest.mark.parametrize("size", [6240, 8192, 200000, pytest.param(2000000, marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: spread-write-is-split"))])
+@pytest.mark.parametrize("size", [6240, 8192, 200000, 2000000])
 def test_records_in_one_file_stay_whole(cluster, folder, size):
     agree(cluster, folder, f"""
         gate = libc.semget(0, 1, 0o600)
@@ -99,7 +99,6 @@ def test_a_log_takes_writes_by_other_ways_and_from_a_workers_workers(cluster, fo
     """)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: spread-poll-takes-input")
 def test_a_worker_that_polls_takes_only_what_it_reads(cluster, folder):
     agree(cluster, folder, """
         out, into = os.pipe(); os.dup2(out, 0)
@@ -109,7 +108,6 @@ def test_a_worker_that_polls_takes_only_what_it_reads(cluster, folder):
     """)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: spread-file-is-a-pipe")
 def test_a_worker_seeks_in_the_output_that_it_shares(cluster, folder):
     agree(cluster, folder, """
         log = os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
@@ -118,11 +116,141 @@ def test_a_worker_seeks_in_the_output_that_it_shares(cluster, folder):
     """)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: spread-signal-has-no-sender")
+def test_a_shared_output_is_the_same_file_by_every_way(cluster, folder):
+    agree(cluster, folder, """
+        log = os.open("log", os.O_RDWR | os.O_CREAT | os.O_TRUNC, 0o640); os.dup2(log, 30)
+        gate = libc.semget(0, 1, 0o600)
+        pid = start_ready(f'''
+        copy = os.dup(30); os.write(copy, b"one "); ready(); semop({gate}, -1)
+        say(os.lseek(2, 0, 1), os.fstat(copy).st_mode, os.fstat(copy).st_size, libc.lseek(30, ctypes.c_long(-99), 1), ctypes.get_errno())
+        say(os.lseek(30, -3, 2), os.read(copy, 99), os.read(2, 1))
+        say(os.writev(copy, [b"%d" % each for each in range(1000)]), os.fsync(copy), os.ftruncate(copy, 1500), os.fstat(2).st_size)
+        again = os.open("/dev/stderr", os.O_RDWR); os.pwrite(again, b"N", 1); os.dup2(again, 2)
+        say(os.lseek(2, 0, 1), os.read(2, 5), os.lseek(2, 0, 2), os.lseek(30, 0, 1))
+        libc.fcntl(copy, 4, os.O_APPEND); os.system("cat /etc/passwd >>/dev/stderr")
+        libc.shmat.restype = ctypes.c_void_p; pages = libc.shmat(libc.shmget(0, 1 << 21, 0o600), None, 0)
+        ctypes.memset(pages, 7, 5000); say(libc.write(copy, ctypes.c_void_p(pages), 1 << 21))''', lambda: os.dup2(log, 2))
+        os.write(log, b"two"); semop(gate, 1)
+        say(wait(pid), os.lseek(log, 0, 1)); os.system("cksum log")
+    """)
+
+
+def test_a_failed_write_fails_in_the_worker(cluster, folder):
+    agree(cluster, folder, """
+        import resource
+        for handling in ("SIG_IGN", "SIG_DFL"):
+            log = os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+            say(wait(start(f"signal(SIGXFSZ, {handling}); say([libc.write(2, bytes(700), 700) for _ in range(3)], ctypes.get_errno())",
+                           lambda: (os.dup2(log, 2), resource.setrlimit(resource.RLIMIT_FSIZE, (1000, 1000))))) & 127)
+    """)
+
+
+@pytest.mark.parametrize("target", ["into", "os.open('log', os.O_WRONLY | os.O_CREAT | os.O_TRUNC)"], ids=["pipe", "file"])
+def test_writers_keep_the_order_of_a_lock_through_a_storm_of_signals(cluster, folder, target):
+    agree(cluster, folder, f"""
+        out, into = os.pipe(); target = {target}; open("log", "w")
+        pids = [start(f'''
+        signal(SIGALRM, lambda *_: 0); setitimer(ITIMER_REAL, .002, .002)
+        for turn in range({{each}}, 150, 3):
+            while libc.rmdir(b"%d" % turn): time.sleep(.0002)
+            libc.write(1, b"%4d" % turn, 4); os.mkdir(str(turn + 1))
+        setitimer(ITIMER_REAL, 0)''', lambda: os.dup2(target, 1)) for each in range(3)]
+        os.close(into); os.mkdir("0")
+        say([wait(pid) for pid in pids], read_all(out), open("log").read(), os.rmdir("150"))
+    """)
+
+
+def test_an_alarm_ends_a_wait_for_a_pipe(cluster, folder):
+    agree(cluster, folder, """
+        (empty, kept), (unread, full) = os.pipe(), os.pipe()
+        pid = start_ready('''
+        signal(SIGALRM, lambda *_: 0); setitimer(ITIMER_REAL, .05, .05)
+        say(libc.read(0, ctypes.create_string_buffer(1), 1), ctypes.get_errno())
+        while libc.write(9, bytes(4096), 4096) > 0: pass
+        say(ctypes.get_errno()); setitimer(ITIMER_REAL, 0); ready()''', lambda: (os.dup2(empty, 0), os.dup2(full, 9)))
+        os.close(unread); say(wait(pid))
+    """)
+
+
+def test_workers_that_poll_one_pipe_get_each_record_once(cluster, folder):
+    agree(cluster, folder, """
+        (out, into), (results, report) = os.pipe(), os.pipe(); os.dup2(out, 0)
+        os.write(into, b"".join(b"%4d" % each for each in range(60)))
+        wait(start("import select; select.select([0], [], [])"))
+        pids = [start("import select\\nfor _ in range(15): select.select([0], [], []); os.write(1, os.read(0, 4))",
+                      lambda: os.dup2(report, 1)) for _ in range(3)]
+        os.close(report); say([wait(pid) for pid in pids], sorted(map(int, read_all(results).split())))
+        wait(start("os.set_blocking(0, False); say(os.read(0, 4)); os.set_blocking(0, True)"))
+        wait(start("import select; select.select([0], [], []); say(os.read(os.dup(0), 4))"))
+        os.close(into); say(read_all(0))
+    """)
+
+
+def test_a_stop_reaches_every_thread_of_a_worker_that_is_writing(cluster, folder):
+    agree(cluster, folder, """
+        log = os.open("log", os.O_WRONLY | os.O_CREAT)
+        pid = start_ready('''
+        import _thread
+        def tick(file):
+            while True: os.write(file, b"."); time.sleep(.001)
+        _thread.start_new_thread(tick, (os.open("ticks", os.O_WRONLY | os.O_CREAT | os.O_TRUNC),)); ready()
+        while True: say()''', lambda: os.dup2(log, 1))
+        for _ in range(3):
+            os.kill(pid, SIGCONT); time.sleep(.02); os.kill(pid, SIGSTOP); say(wait(pid, os.WUNTRACED))
+            while os.stat("ticks").st_size != (time.sleep(.1) or os.stat("ticks").st_size): pass
+        os.kill(pid, SIGKILL); say(wait(pid))
+    """)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: spread-pipe-comes-late")
+def test_output_through_a_copied_descriptor_is_there_when_a_file_announces_it(cluster, folder):
+    agree(cluster, folder, """
+        out, into = pipe(); os.set_blocking(out, False); os.set_inheritable(out, False)
+        gate = libc.semget(0, 1, 0o600)
+        pid = start(f"os.dup2({into}, 40)\\nfor _ in range(50): os.write(40, bytes(20000)); os.mkdir('done'); semop({gate}, -1)")
+        for _ in range(50):
+            while libc.rmdir(b"done"): pass
+            say(libc.read(out, ctypes.create_string_buffer(65536), 65536)); semop(gate, 1)
+        os.close(out); say(wait(pid))
+    """)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: spread-copied-input-is-taken")
+def test_a_worker_that_polls_a_copied_descriptor_takes_only_what_it_reads(cluster, folder):
+    done = cluster.job(master("""
+        out, into = os.pipe(); os.dup2(out, 0)
+        os.write(into, b"abcdef"); os.close(into)
+        say(wait(start("import select; select.select([os.dup(0)], [], [])")) >> 8, read_all(0))
+    """))
+    if "abcdef" not in done.stdout and not (done.stdout.startswith("125") and "taken input" in done.stderr):
+        pytest.fail("the loss is silent")
+    assert done.stdout == "0 b'abcdef'\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: spread-file-lacks-calls")
+def test_a_worker_seeks_through_a_copied_descriptor(cluster, folder):
+    agree(cluster, folder, """
+        log = os.open("log", os.O_WRONLY | os.O_CREAT)
+        wait(start("say(libc.lseek(os.dup(2), 5, 0))", lambda: os.dup2(log, 2)))
+    """)
+
+
 def test_a_groups_signal_names_its_sender(cluster, folder):
     agree(cluster, folder, """
-        pid = start_ready("ready(); say(sigwaitinfo([SIGRTMIN]).si_pid == os.getppid())", os.setpgrp)
-        os.killpg(pid, SIGRTMIN); wait(pid)
+        os.setpgrp(); pthread_sigmask(SIG_BLOCK, [SIGUSR1, SIGCONT])
+        code = f'''
+        if child := os.fork(): ready()
+        say([sigwaitinfo([each]).si_pid == {os.getpid()} for each in (SIGUSR1, SIGCONT)]); child and os.wait()'''
+        pids = [start_ready(code) for _ in range(5)] + [start_ready(code, os.setpgrp)]
+        for each in (SIGUSR1, SIGCONT): os.kill(0, each); os.killpg(pids[-1], each)
+        say([wait(pid) for pid in pids])
+    """)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: spread-signal-has-no-sender")
+def test_a_signal_for_its_own_group_names_the_worker(cluster, folder):
+    agree(cluster, folder, """
+        wait(start_ready("ready(); os.kill(0, SIGRTMIN); say(sigwaitinfo([SIGRTMIN]).si_pid == os.getpid())", os.setpgrp))
     """)
 
 

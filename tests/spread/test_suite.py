@@ -136,3 +136,21 @@ def test_no_worker_outlives_its_job(cluster, folder):
         except ProcessLookupError:
             pass
     eventually(lambda: cluster.processes() == [])
+
+
+def test_a_freeze_only_delays_workers_that_wait_for_their_files(folder):
+    with SpreadCluster(nodes=3) as cluster:
+        job = cluster.start_job(master("""
+            out, into = os.pipe()
+            count = "ready(); n = 0\\nwhile not os.path.exists('go'): libc.write(1, b'%9d' % n, 9); n += 1"
+            pids = [start_ready(count, lambda: os.dup2(file, 1)) for file in (into, os.open("log", os.O_WRONLY | os.O_CREAT))]
+            os.close(into); say("up")
+            piped = read_all(out); say([wait(pid) for pid in pids])
+            say([all(int(word) == n for n, word in enumerate(text.split())) for text in (piped, open("log").read())])
+        """), "--nodes", "node2")
+        assert job.stdout.readline() == "up\n"
+        cluster.drill("blackout")
+        eventually(lambda: cluster.ask_agent(2, "status")["frozen"])
+        cluster.drill("heal")
+        (folder / "go").touch()
+        assert job.stdout.read() == "[0, 0]\n[True, True]\n"

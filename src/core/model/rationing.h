@@ -21,7 +21,8 @@ inline Account account_of(Uid user, KeySpaceId space) { return space << 32 | use
 inline Uid user_of(Account account) { return static_cast<Uid>(account); }
 inline SpaceTag tag_of(Account account) { return account >> 32; }
 
-// Snapshots' copies are charged to this id, which no user has. They only borrow memory that nothing else needs.
+// Snapshots' copies are charged to this id, which no user has. They only borrow memory that nothing else
+// needs.
 inline constexpr Uid kSnapshots = UINT32_MAX;
 
 // The users whose objects may not grow, because memory is short. Normally none.

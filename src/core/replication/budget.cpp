@@ -153,7 +153,9 @@ int64_t Budget::hard_limit() const {
 }
 
 // Charges are estimates. Whatever they miss shows in the heap, once that has outgrown the buffers' share.
-int64_t Budget::load() const { return std::max(charged_ + reserved_, reading_.heap - reading_.idle - buffers() - snapshots_in_heap_); }
+int64_t Budget::load() const {
+  return std::max(charged_ + reserved_, reading_.heap - reading_.idle - buffers() - snapshots_in_heap_);
+}
 
 // What is kept for quotas counts as taken, and users are judged by what they have in other spaces.
 Rationing Budget::rationing() const {

@@ -13,7 +13,8 @@ using Rooms = absl::btree_map<NodeId, int64_t>;
 // Each node that stays keeps its part of the unspent quotas, and takes an even share of the leavers' parts.
 int64_t quotas_without_room(const Rooms& rooms, const Json& answers) {
   int64_t handed_on = 0;
-  for (const Json& answer : answers) handed_on += answer.contains("id") ? 0 : answer.value("kept", int64_t{0});
+  for (const Json& answer : answers)
+    handed_on += answer.contains("id") ? 0 : answer.value("kept", int64_t{0});
   int64_t lacking = 0;
   for (const Json& answer : answers) {
     const auto room = rooms.find(answer.value("id", kNoNode));

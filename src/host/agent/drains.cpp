@@ -63,10 +63,10 @@ void Drains::begin(NodeId node, bool shards_only, const Broadcast::Reply& reply)
                       ((lacking.data - 1) >> 20) + 1));
     }
     if (lacking.quotas > 0) {
-      throw std::runtime_error(
-          fmt::format("the other nodes have no room for {} MB of the key spaces' quotas, so the drain has not "
-                      "begun: add a node, or lower one with `keyspan space set`",
-                      ((lacking.quotas - 1) / map.settings.copies >> 20) + 1));
+      throw std::runtime_error(fmt::format(
+          "the other nodes have no room for {} MB of the key spaces' quotas, so the drain has not "
+          "begun: add a node, or lower one with `keyspan space set`",
+          ((lacking.quotas - 1) / map.settings.copies >> 20) + 1));
     }
     return ask_council(node, false);
   };

@@ -160,8 +160,9 @@ void SnapshotServer::copy(Client& client, const admin::CopySpace& request, const
   sysv::Credentials who = client.who;
   who.space = space.id;
   client.copies.push_back(std::make_unique<node::SpaceCopy>(
-      node_, loop_.clock(), secret, who, node::SpaceCopy::Options{request.unlocked, request.keeps_still, request.scope},
-      request.patience_s * 1s, done));
+      node_, loop_.clock(), secret, who,
+      node::SpaceCopy::Options{request.unlocked, request.keeps_still, request.scope}, request.patience_s * 1s,
+      done));
 }
 
 void SnapshotServer::serve(uint64_t /*id*/, const admin::ReadPiece& request, const Reply& reply) {
@@ -170,7 +171,8 @@ void SnapshotServer::serve(uint64_t /*id*/, const admin::ReadPiece& request, con
                         [reply](node::SpaceCopy::Records records) {
                           if (records) return reply({.records = std::move(*records)});
                           reply(
-                              {"the cluster has dropped its copy of the space: memory ran short and jobs come first, a shard was "
+                              {"the cluster has dropped its copy of the space: memory ran short and jobs "
+                               "come first, a shard was "
                                "lost, or the space was removed"});
                         });
 }

@@ -13,9 +13,9 @@ file(GLOB sources CONFIGURE_DEPENDS spread/*.cpp)
 add_executable(keyspan-spread ${sources} enter/admission.cpp enter/filter.cpp enter/helper.cpp enter/mounts.cpp)
 # It starts twice for each worker, and Abseil alone is 24 shared libraries. So its archives go before those.
 file(GLOB abseil /usr/lib/${CMAKE_LIBRARY_ARCHITECTURE}/libabsl_*.a)
-set(own tracer spread warden os base)
+set(own tracer fuse spread warden os base)
 list(TRANSFORM own REPLACE ".+" "$<TARGET_FILE:ks_\\0>")
-target_link_libraries(keyspan-spread PRIVATE -Wl,--as-needed,--start-group ${own} ${abseil} -Wl,--end-group ks_tracer)
+target_link_libraries(keyspan-spread PRIVATE -Wl,--as-needed,--start-group ${own} ${abseil} -Wl,--end-group ks_tracer ks_fuse)
 
 # Apart from `keyspan`, so that starting a program does not load TLS and TOML libraries.
 file(GLOB sources CONFIGURE_DEPENDS doctor/*.cpp)

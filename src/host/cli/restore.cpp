@@ -37,7 +37,8 @@ Contents read_main_file(const Options& options, const std::function<void(const s
     }
     if (const auto* policy = std::get_if<snapshot::Policy>(&record)) {
       if (geteuid() == 0 && !options.only) contents.policy = *policy;
-    } else if (std::holds_alternative<snapshot::File>(record) || std::holds_alternative<snapshot::Device>(record)) {
+    } else if (std::holds_alternative<snapshot::File>(record) ||
+               std::holds_alternative<snapshot::Device>(record)) {
       if (geteuid() == 0 && !contents.names.empty()) take(record);
     } else if (!is_chosen) {
       return;

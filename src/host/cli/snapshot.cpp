@@ -158,7 +158,8 @@ SnapshotLink save_cluster(const fs::path& run_dir, const fs::path& folder) {
     if (unsaved.empty()) unsaved = list_unsaved();
   }
   // Last, so that every key of the spaces has its record.
-  save_space(link, saved, {std::string(sysv::kDefaultSpaceName), false, true, kUsualPatience, Scope::Cluster});
+  save_space(link, saved,
+             {std::string(sysv::kDefaultSpaceName), false, true, kUsualPatience, Scope::Cluster});
   saved.commit();
   fmt::print("{}", report);
   return link;

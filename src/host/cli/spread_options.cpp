@@ -64,6 +64,10 @@ void SpreadOptions::add_to(CLI::App& command) {
       .add_flag("--loose-files", plan_.loose_files,
                 "Spread those that share a file's offset or a pipe's reading end too")
       ->needs(spread);
+  command
+      .add_flag("--fast-pipes", plan_.fast_pipes,
+                "Let their writes to a pipe return before the bytes have arrived")
+      ->needs(spread);
 }
 
 void SpreadOptions::export_plan(const Target& target) {

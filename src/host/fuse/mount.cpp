@@ -5,7 +5,6 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/eventfd.h>
-#include <sys/mount.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -14,43 +13,17 @@
 #include <future>
 
 #include "base/check.h"
+#include "fuse/device.h"
 #include "os/start_thread.h"
 
 namespace keyspan::fuse {
 namespace {
 
-constexpr uint32_t kMinorVersion = 35;  // the first with FOPEN_NOFLUSH
 constexpr uint64_t kFirstFile = FUSE_ROOT_ID + 1;
 constexpr uint64_t kForEver = uint64_t{1} << 32;  // seconds for which the kernel may cache a name or a status
 constexpr uint64_t kFileSize = uint64_t{1} << 46;
 constexpr uint32_t kBlockSize = 4096;
 constexpr int kRequestsPerTurn = 256;
-
-template <class Body>
-Body parse(std::span<const std::byte> bytes) {
-  Body body;
-  KS_CHECK(bytes.size() >= sizeof(body));
-  std::memcpy(&body, bytes.data(), sizeof(body));
-  return body;
-}
-
-os::Fd mount_on(int device, Purpose purpose) {
-  constexpr char kFailure[] = "cannot mount a FUSE file system";
-  const os::Fd context(os::must(fsopen("fuse", FSOPEN_CLOEXEC), kFailure));
-  const std::string number = std::to_string(device);
-  const std::pair<const char*, const char*> options[] = {{"source", "keyspan"},  {"subtype", "keyspan"},
-                                                         {"fd", number.c_str()}, {"rootmode", "40000"},
-                                                         {"user_id", "0"},       {"group_id", "0"}};
-  for (const auto& [key, value] : options)
-    os::must(fsconfig(context.get(), FSCONFIG_SET_STRING, key, value, 0), kFailure);
-  os::must(fsconfig(context.get(), FSCONFIG_SET_FLAG, "allow_other", nullptr, 0), kFailure);
-  if (purpose == Purpose::Listings)
-    os::must(fsconfig(context.get(), FSCONFIG_SET_FLAG, "ro", nullptr, 0), kFailure);
-  os::must(fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0), kFailure);
-  return os::Fd(os::must(
-      fsmount(context.get(), FSMOUNT_CLOEXEC, MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV | MOUNT_ATTR_NOATIME),
-      kFailure));
-}
 
 }  // namespace
 
@@ -66,11 +39,8 @@ void File::on_read(Request request, uint64_t, uint32_t) { mount_.fail(request.id
 void File::on_write(Request request, std::span<const std::byte>) { mount_.fail(request.id, EINVAL); }
 void File::on_flush(Request request) { mount_.answer_flush(request.id); }
 
-Mount::Mount(os::EventLoop& loop, Purpose purpose)
-    : purpose_(purpose),
-      device_(os::must(::open("/dev/fuse", O_RDWR | O_NONBLOCK | O_CLOEXEC),
-                       "cannot open /dev/fuse (run `modprobe fuse`, or give the container that device)")) {
-  root_ = mount_on(device(), purpose);
+Mount::Mount(os::EventLoop& loop, Purpose purpose) : purpose_(purpose), device_(open_device()) {
+  root_ = mount_on(device(), purpose == Purpose::Listings);
   watch_ = loop.watch(device(), EPOLLIN, [this](uint32_t) { serve(); });
   serve();  // the kernel's greeting
 }
@@ -234,13 +204,8 @@ void Mount::answer_write(RequestId request, uint32_t size) { answer(request, fus
 void Mount::send(RequestId request, int error, std::span<const std::byte> first,
                  std::span<const std::byte> second) {
   if (!device_) return;
-  fuse_out_header header{static_cast<uint32_t>(sizeof(header) + first.size() + second.size()), -error,
-                         request};
-  const std::array<iovec, 3> parts{{{&header, sizeof(header)},
-                                    {const_cast<std::byte*>(first.data()), first.size()},
-                                    {const_cast<std::byte*>(second.data()), second.size()}}};
   // ENOENT: root has aborted the connection, which the next read reports.
-  KS_CHECK(writev(device(), parts.data(), parts.size()) >= 0 || errno == ENOENT);
+  KS_CHECK(fuse::send(device(), request, error, first, second) || errno == ENOENT);
 }
 
 }  // namespace keyspan::fuse

@@ -259,6 +259,10 @@ void Server::deliver(const Signal& signal, std::function<void(int error)> done) 
   });
 }
 
+void Server::lend_pid(int32_t pid, std::function<void(std::shared_ptr<void>)> borrow) {
+  parts_->signal_relay.lend(pid, std::move(borrow));
+}
+
 void Server::settle_signal(int32_t target, int32_t number, std::function<void()> done) {
   // The answer may be news of a death, so its undo goes first.
   const auto answer = [this, done = std::move(done)] { when_settled(done); };

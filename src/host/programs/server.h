@@ -190,6 +190,9 @@ class Server {
   // server is destroyed first.
   void deliver(const Signal& signal, std::function<void(int error)> done);
 
+  // For one who sends such a signal itself. See SignalRelay::lend.
+  void lend_pid(int32_t pid, std::function<void(std::shared_ptr<void> loan)> borrow);
+
   // For a signal that someone else has sent. Calls `done` when deliver() would.
   void settle_signal(int32_t target, int32_t number, std::function<void()> done);
 

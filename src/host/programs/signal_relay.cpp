@@ -68,6 +68,7 @@ SignalRelay::SignalRelay(os::EventLoop& loop, int pid_namespace)
 
 SignalRelay::~SignalRelay() {
   for (const auto& [pid, sender] : senders_) {
+    if (sender.relay == 0) continue;
     os::send_signal(sender.pidfd.get(), SIGKILL);
     reap(sender.relay);
   }
@@ -77,15 +78,31 @@ SignalRelay::~SignalRelay() {
 void SignalRelay::deliver(const Signal& signal, std::function<void(int)> done) {
   std::erase_if(unwatched_, [](pid_t relay) { return waitpid(relay, nullptr, WNOHANG | __WALL) != 0; });
   if (deliveries_ >= kMaxDeliveries) return done(EAGAIN);
+  enqueue(signal.sender, {signal, std::move(done)});
+}
+
+void SignalRelay::lend(int32_t pid, Borrow borrow) {
+  enqueue(pid, {{}, [](int) {}, std::move(borrow)});
+}
+
+void SignalRelay::enqueue(int32_t pid, Delivery delivery) {
   ++deliveries_;
-  const auto [entry, idle] = senders_.try_emplace(signal.sender);
-  entry->second.deliveries.push_back({signal, std::move(done)});
-  if (idle) run_next(signal.sender);
+  const auto [entry, idle] = senders_.try_emplace(pid);
+  entry->second.deliveries.push_back(std::move(delivery));
+  if (idle) run_next(pid);
 }
 
 void SignalRelay::run_next(int32_t pid) {
   Sender& sender = senders_.at(pid);
   while (!sender.deliveries.empty()) {
+    if (const Borrow borrow = sender.deliveries.front().borrow) {
+      sender.relay = 0;
+      return borrow({this, [this, pid, alive = std::weak_ptr(alive_)](void*) {
+                       if (alive.expired()) return;
+                       finish_first(senders_.at(pid), 0);
+                       run_next(pid);
+                     }});
+    }
     if (const int error = spawn(sender); error != 0) {
       finish_first(sender, error);
       continue;

@@ -23,10 +23,15 @@ class SignalRelay {
 
   void deliver(const Signal& signal, std::function<void(int error)> done);
 
+  // Calls `borrow` when no relay has the pid, and gives it to none until the loan is dropped.
+  using Borrow = std::function<void(std::shared_ptr<void> loan)>;
+  void lend(int32_t pid, Borrow borrow);
+
  private:
   struct Delivery {
     Signal signal;
     std::function<void(int)> done;
+    Borrow borrow;  // in place of the others
   };
 
   // One pid can be used by one process at a time.
@@ -38,6 +43,7 @@ class SignalRelay {
     os::EventLoop::Watch watch;
   };
 
+  void enqueue(int32_t pid, Delivery delivery);
   int spawn(Sender& sender);
   void run_next(int32_t pid);
   void finish_first(Sender& sender, int error);
@@ -47,6 +53,7 @@ class SignalRelay {
   std::vector<pid_t> unwatched_;  // killed, and yet to be reaped
   absl::node_hash_map<int32_t, Sender> senders_;
   size_t deliveries_ = 0;
+  const std::shared_ptr<bool> alive_ = std::make_shared<bool>();
 };
 
 }  // namespace keyspan::programs

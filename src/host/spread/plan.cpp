@@ -68,8 +68,8 @@ Names expand_entry(std::string_view& list) {
 }  // namespace
 
 std::string Plan::text() const {
-  return fmt::format("{}/{}/{:d}/{}/{}/{}", job, per_node, loose_files, nodes, fmt::join(outside_files, ","),
-                     fmt::join(programs, "/"));
+  return fmt::format("{}/{}/{:d}{:d}/{}/{}/{}", job, per_node, loose_files, fast_pipes, nodes,
+                     fmt::join(outside_files, ","), fmt::join(programs, "/"));
 }
 
 std::optional<Plan> Plan::parse(std::string_view text) {
@@ -77,7 +77,8 @@ std::optional<Plan> Plan::parse(std::string_view text) {
   Plan plan;
   if (fields.size() < 6 || !read_number(fields[0], plan.job) || !read_number(fields[1], plan.per_node))
     return std::nullopt;
-  plan.loose_files = fields[2] == "1";
+  plan.loose_files = fields[2].starts_with('1');
+  plan.fast_pipes = fields[2].ends_with('1');
   plan.nodes = fields[3];
   for (const std::string_view word : split(fields[4], ',')) {
     if (uint64_t inode = 0; read_number(word, inode)) plan.outside_files.push_back(inode);

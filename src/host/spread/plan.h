@@ -24,6 +24,10 @@ struct Plan {
   // then write without seeking overwrite each other. Turn it on if they seek first, or never use the file.
   // See journal/decisions/spreading-workers.md.
   bool loose_files = false;
+  // Lets a write to a forwarded pipe return before its bytes have arrived, which saves it a round trip. Off
+  // because a file or a segment can then announce output that is not there. Turn it on if readers always
+  // wait, and the order among writers does not matter. See journal/bugs/spread-output.md.
+  bool fast_pipes = false;
   std::string nodes;                    // a host list; empty for all
   std::vector<uint64_t> outside_files;  // inodes of what the job was given open, and shares with its caller
   std::vector<std::string> programs;    // file names, without folders

@@ -22,7 +22,7 @@ TEST(HostList, RefusesWhatIsMalformedOrEndless) {
 
 TEST(Plan, SurvivesItsText) {
   for (const Plan& plan :
-       {Plan{7, 6, true, "n[1-2],m", {3, 4}, {"a b", "c,d"}}, Plan{.programs = {"worker"}}})
+       {Plan{7, 6, true, false, "n[1-2],m", {3, 4}, {"a b", "c,d"}}, Plan{.programs = {"worker"}}})
     EXPECT_EQ(Plan::parse(plan.text()).value_or(Plan{}).text(), plan.text());
   EXPECT_FALSE(Plan::parse("worker"));
 }

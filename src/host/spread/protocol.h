@@ -53,12 +53,13 @@ struct OpenFile {
   int32_t flags = 0;
   bool is_standard_error = false;  // see os/standard_error.h
   bool is_regular = false;
+  bool is_terminal = false;
   std::string path;
   FileId id;
   int64_t offset = 0;
 
   bool is_input() const { return way == Way::Input || way == Way::InputOnDemand; }
-  KS_FIELDS(way, descriptors, flags, is_standard_error, is_regular, path, id, offset)
+  KS_FIELDS(way, descriptors, flags, is_standard_error, is_regular, is_terminal, path, id, offset)
 };
 
 // What the worker may do. The origin's agent has this from the kernel, and overwrites the stand-in's.
@@ -75,9 +76,12 @@ struct Rights {
   std::string oom_score;
   std::string space;
   int32_t network_of = 0;  // in a local cluster: the process whose network namespace it is to have
+  int32_t io_priority = 0;
+  std::vector<uint16_t> processors;  // none if it may use all of its agent's
+  std::vector<std::string> cgroups;  // that it is to join
 
   KS_FIELDS(pid, uid, gid, groups, capability_bound, limits, nice, policy, priority, oom_score, space,
-            network_of)
+            network_of, io_priority, processors, cgroups)
 };
 
 // The stand-in's first message, and the runner's.
@@ -128,9 +132,10 @@ struct Refused {
 // A stream is named by its place in Launch::files.
 struct Data {
   uint32_t stream = 0;
-  std::string bytes;  // none at the end
+  std::string bytes;        // none at the end
+  bool is_preview = false;  // the bytes are still in their pipe
 
-  KS_FIELDS(stream, bytes)
+  KS_FIELDS(stream, bytes, is_preview)
 };
 
 // From a stream's receiver.
@@ -138,6 +143,8 @@ struct Flow {
   enum class Kind : uint8_t {
     Written,  // so much of the window is free again
     Wanted,   // one read of up to so many bytes is due, or none any more
+    Watched,  // the same, for a preview
+    Skipped,  // so much of a preview has been read after all
     Broken,   // nobody reads it any more
   };
 
@@ -148,6 +155,30 @@ struct Flow {
   KS_FIELDS(stream, kind, amount)
 };
 
+// For the stand-in to make on one of its regular files, after it has acted on all earlier messages.
+struct FileCall {
+  enum class Verb : uint8_t { Echo, Open, Close, Read, Write, Seek, Status, Truncate, Sync };
+
+  uint64_t number = 0;
+  Verb verb = Verb::Echo;
+  int32_t descriptor = -1;
+  int64_t offset = 0;    // in a read or write, -1 for the file's own
+  uint64_t size = 0;     // in a write, of these bytes and those that will follow
+  int32_t flags = 0;     // the file's, or a seek's origin
+  bool is_first = true;  // of a write's pieces
+  std::string bytes;
+
+  KS_FIELDS(number, verb, descriptor, offset, size, flags, is_first, bytes)
+};
+
+struct FileAnswer {
+  uint64_t number = 0;
+  int64_t result = 0;  // or -errno
+  std::string bytes;
+
+  KS_FIELDS(number, result, bytes)
+};
+
 // One that the stand-in has had, for the worker. It is answered with Done.
 struct Signal {
   int32_t number = 0;
@@ -156,8 +187,9 @@ struct Signal {
   bool queued = false;
   uint64_t value = 0;
   bool for_new_group = false;  // which the worker has made since it started
+  bool is_last = false;        // it has killed the stand-in
 
-  KS_FIELDS(number, for_group, sender, queued, value, for_new_group)
+  KS_FIELDS(number, for_group, sender, queued, value, for_new_group, is_last)
 };
 
 // The worker signals a process of the origin, where only the stand-in has its pid. It is answered with Done.
@@ -226,6 +258,6 @@ struct Abandoned {
 };
 
 using Message = std::variant<Launch, Started, Refused, Data, Flow, Signal, Kill, Done, Flush, Adopted,
-                             Stopped, Ended, Taken, Abandoned, Sync, Entered>;
+                             Stopped, Ended, Taken, Abandoned, Sync, Entered, FileCall, FileAnswer>;
 
 }  // namespace keyspan::spread

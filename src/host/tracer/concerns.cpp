@@ -2,6 +2,7 @@
 
 #include <linux/futex.h>
 #include <linux/sched.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
@@ -218,7 +219,10 @@ bool involves_segment(pid_t thread, const programs::SystemCall& call) {
 }
 
 bool may_sleep(pid_t thread, const programs::SystemCall& call) {
-  if (call.number == SYS_read) return may_block(thread, call.arguments[0]);
+  if (call.number == SYS_read || call.number == SYS_readv || call.number == SYS_preadv2)
+    return may_block(thread, call.arguments[0], POLLIN);
+  if (call.number == SYS_write || call.number == SYS_writev || call.number == SYS_pwritev2)
+    return may_block(thread, call.arguments[0], POLLOUT);
   if (shim::awaits_file_lock(call) || call.number == SYS_vmsplice || is_zero_copy_send(call)) return true;
   const int operation = call.arguments[1] & FUTEX_CMD_MASK;
   return call.number == SYS_futex ? operation == FUTEX_WAIT || operation == FUTEX_WAIT_BITSET

@@ -1,13 +1,14 @@
 #include "tracer/filter.h"
 
 #include <linux/audit.h>
-#include <linux/seccomp.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <cerrno>
 
 #include "abi/entry_protocol.h"
 #include "abi/visit.h"
+#include "tracer/guest.h"
 #include "tracer/routes.h"
 
 namespace keyspan::tracer {
@@ -57,6 +58,17 @@ class Builder {
     }
   }
 
+  // Reports the call if its first argument is one of the descriptors. The call's number stays loaded.
+  void prepend(int call, const std::set<int>& descriptors) {
+    const Label otherwise = here();
+    prepend({load(kNumber)});
+    for (const int descriptor : descriptors)
+      prepend({branch(BPF_JEQ, descriptor, 0, 1), give(SECCOMP_RET_USER_NOTIF)});
+    prepend({load(argument(0))});
+    prepend(
+        {branch(BPF_JEQ, call, 1, 0), BPF_STMT(BPF_JMP | BPF_JA, static_cast<uint32_t>(here() - otherwise))});
+  }
+
  private:
   Code code_;
 };
@@ -102,6 +114,13 @@ std::vector<sock_filter> filter() {
     code.prepend({branch(BPF_JEQ, *call, 0, code.here() - next_call)});
   }
 
+  if (const Guest* guest = own_guest()) {
+    if (guest->watches_handlers()) code.prepend({branch(BPF_JEQ, SYS_rt_sigaction, 0, 1), kReport});
+    for (const auto& [call, descriptors] : guest->held_calls()) {
+      if (!descriptors->empty()) code.prepend(call, *descriptors);
+    }
+  }
+
   const Builder::Label native = code.prepend({load(kNumber), branch(BPF_JEQ, kSkippedCall, 2, 0),
                                               branch(BPF_JGE, __X32_SYSCALL_BIT, 0, 1), kReport});
 
@@ -113,6 +132,18 @@ std::vector<sock_filter> filter() {
   code.prepend(
       {load(offsetof(seccomp_data, arch)), branch(BPF_JEQ, AUDIT_ARCH_X86_64, code.here() - native, 0)});
   return code.finish();
+}
+
+programs::SystemCall call_in(const seccomp_notif& notice) {
+  programs::SystemCall call{.number = notice.data.nr};
+  std::ranges::copy(notice.data.args, call.arguments);
+  return call;
+}
+
+void answer(int listener, const seccomp_notif& notice, std::optional<long> result) {
+  seccomp_notif_resp response{.id = notice.id, .val = result.value_or(0)};
+  if (!result) response.flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE;
+  ioctl(listener, SECCOMP_IOCTL_NOTIF_SEND, &response);
 }
 
 }  // namespace keyspan::tracer

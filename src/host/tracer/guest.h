@@ -1,23 +1,50 @@
 #pragma once
 
+#include <linux/seccomp.h>
 #include <sys/types.h>
 
 #include <atomic>
+#include <map>
+#include <set>
+
+#include "abi/marshal.h"
+#include "tracer/process.h"
 
 namespace keyspan::tracer {
 
-// The ids that a worker from another node had there, which its tracer gives in place of this machine's.
+// The ids that a worker from another node had there, which its tracer gives in place of this machine's. And
+// the calls that its filter holds for its runner.
 struct Guest {
   struct Circle {
     std::atomic<pid_t> here;  // as the tracer numbers it
     pid_t at_origin = 0;
   };
 
+  using File = Mapping::File;
+
+  // From the tracer to the runner, with the listener. The runner answers it.
+  struct HeldCall {
+    seccomp_notif notice;
+    uint32_t stream;
+  };
+
+  // Each call that is held, and on which descriptors.
+  std::vector<std::pair<int, const std::set<int>*>> held_calls() const;
+
+  // A handler that restarts no call could give a held read or write EINTR, so it makes its process traced.
+  bool watches_handlers() const { return !writes.empty() || !reads.empty(); }
+
+  bool holds(const programs::SystemCall& call) const;
+
   pid_t pid = 0;
   std::atomic<pid_t> host_pid;
   std::atomic<pid_t> parent;
   Circle group;
   Circle session;
+
+  // These do not change once the tracer has started.
+  std::set<int> seeks, writes, reads;
+  std::map<File, uint32_t> streams;
 };
 
 // In memory that the caller shares with a tracer that it forks afterwards.

@@ -26,6 +26,7 @@ namespace keyspan::tracer {
 namespace {
 
 constexpr uint64_t kMostCode = 1 << 30;
+constexpr int kSynchronousSignals[] = {SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE, SIGSEGV, SIGSYS, 32, 33};
 
 std::string path_of(pid_t thread, std::string_view name) { return fmt::format("/proc/{}/{}", thread, name); }
 
@@ -129,9 +130,18 @@ uint64_t handled_signals(pid_t thread) {
 
 bool has_asynchronous_handler(pid_t thread) {
   uint64_t handled = handled_signals(thread);
-  for (const int signal : {SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE, SIGSEGV, SIGSYS, 32, 33})
-    handled &= ~(uint64_t{1} << (signal - 1));
+  for (const int signal : kSynchronousSignals) handled &= ~(uint64_t{1} << (signal - 1));
   return handled != 0;
+}
+
+bool sets_interrupting_handler(pid_t thread, int signal, uint64_t action) {
+  struct {
+    sighandler_t handler;
+    uint64_t flags;
+  } start{};
+  return action != 0 && std::ranges::count(kSynchronousSignals, signal) == 0 &&
+         peek(thread, action, &start, sizeof start) && start.handler != SIG_DFL && start.handler != SIG_IGN &&
+         (start.flags & SA_RESTART) == 0;
 }
 
 bool is_on_node_of(pid_t thread, pid_t target) {
@@ -153,17 +163,22 @@ bool is_mirrored_file(pid_t thread, int descriptor) {
   return warden::is_in_mirror(path_of(thread, descriptor));
 }
 
+Mapping::File identity_of(pid_t thread, int descriptor) {
+  const struct statx file = file_of(thread, descriptor);
+  return {uint64_t{file.stx_dev_major} << 32 | file.stx_dev_minor, file.stx_ino};
+}
+
 bool is_pipe(pid_t thread, int descriptor) {
   const mode_t mode = file_of(thread, descriptor).stx_mode;
   return S_ISFIFO(mode) || S_ISSOCK(mode);
 }
 
-bool may_block(pid_t thread, int descriptor) {
+bool may_block(pid_t thread, int descriptor, short event) {
   const mode_t mode = file_of(thread, descriptor).stx_mode;
   if (S_ISREG(mode) || S_ISBLK(mode)) return false;
   const os::Fd file = copy_descriptor(thread, descriptor);
-  pollfd input{file.get(), POLLIN};
-  return !file || ((fcntl(file.get(), F_GETFL) & O_NONBLOCK) == 0 && poll(&input, 1, 0) == 0);
+  pollfd ready{file.get(), event};
+  return !file || ((fcntl(file.get(), F_GETFL) & O_NONBLOCK) == 0 && poll(&ready, 1, 0) == 0);
 }
 
 std::vector<Code> code_of(pid_t thread) {

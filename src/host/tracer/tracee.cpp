@@ -17,6 +17,7 @@
 #include "os/ptrace.h"
 #include "shim/locks/futexes.h"
 #include "tracer/groups.h"
+#include "tracer/guest.h"
 #include "tracer/launcher.h"
 #include "tracer/own_libc.h"
 #include "tracer/routes.h"
@@ -385,9 +386,10 @@ void Tracee::end_sleep() {
 void Tracee::restart_held_call() const {
   user_regs_struct now = registers();
   const SystemCall call = call_in(now);
-  if (static_cast<int64_t>(now.rax) != os::kRestartIfAsked || !is_routed(call, now.rip)) return;
-  if (held_ == Held::Tried) return;
-  if (awaits_entry_ ? let_through_ : may_sleep(thread_, call)) return;
+  if (static_cast<int64_t>(now.rax) != os::kRestartIfAsked) return;
+  const bool is_for_runner = own_guest() != nullptr && own_guest()->holds(call);
+  if (held_ == Held::Tried || (!is_for_runner && !is_routed(call, now.rip))) return;
+  if (awaits_entry_ && !is_for_runner ? let_through_ : may_sleep(thread_, call)) return;
   now.rax = os::kRestartAlways;
   set(now);
 }

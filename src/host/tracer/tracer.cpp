@@ -20,6 +20,7 @@
 
 #include "abi/entry_protocol.h"
 #include "os/event_loop.h"
+#include "os/packet.h"
 #include "os/proc.h"
 #include "os/ptrace.h"
 #include "os/spare_cores.h"
@@ -29,7 +30,9 @@
 #include "tracer/direct_io.h"
 #include "tracer/diversions.h"
 #include "tracer/executable.h"
+#include "tracer/filter.h"
 #include "tracer/groups.h"
+#include "tracer/guest.h"
 #include "tracer/inspector.h"
 #include "tracer/launcher.h"
 #include "tracer/plugins.h"
@@ -50,6 +53,7 @@ constexpr size_t kEndsRemembered = 1024;
 
 // The agent and the warden trace a thread for a moment. A debugger does for longer than this.
 constexpr auto kSeizePatience = 2s;
+constexpr auto kShortSeizePatience = 20ms;  // for a call that works under a debugger too
 
 // One stop is usually followed by another, and waking from sleep for each costs more than the rest.
 constexpr auto kEagerness = 300us;
@@ -62,7 +66,7 @@ constexpr int kWakeOnSameCore = 1;
 
 class Tracer {
  public:
-  explicit Tracer(int listener) : listener_(listener) {}
+  Tracer(int listener, int runner) : listener_(listener), runner_(runner) {}
 
   void on_notification();
   void on_status(pid_t thread, int status);
@@ -76,7 +80,10 @@ class Tracer {
   Time end_late_calls(Time now);
 
  private:
-  void answer(const seccomp_notif& notice, std::optional<long> result) const;
+  void answer(const seccomp_notif& notice, std::optional<long> result) const {
+    tracer::answer(listener_, notice, result);
+  }
+  void on_guests_call(const seccomp_notif& notice);
   void on_32_bit_call(const seccomp_notif& notice) const;
   void on_start(pid_t thread, uint64_t address);
   std::optional<long> on_call(pid_t thread, const programs::SystemCall& call, uint64_t address);
@@ -93,6 +100,7 @@ class Tracer {
   void on_end(pid_t thread);
 
   const int listener_;
+  const int runner_;
   Diversions diversions_{listener_};
   os::Fd inspector_;
   std::map<pid_t, Tracee> tracees_;
@@ -116,13 +124,6 @@ bool seize(pid_t thread, Clock::duration patience) {
   return true;
 }
 
-// Without a result, the call goes on to the kernel.
-void Tracer::answer(const seccomp_notif& notice, std::optional<long> result) const {
-  seccomp_notif_resp response{.id = notice.id, .val = result.value_or(0)};
-  if (!result) response.flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE;
-  ioctl(listener_, SECCOMP_IOCTL_NOTIF_SEND, &response);
-}
-
 void Tracer::on_notification() {
   seccomp_notif notice{};
   if (ioctl(listener_, SECCOMP_IOCTL_NOTIF_RECV, &notice) != 0) return;
@@ -143,11 +144,28 @@ void Tracer::on_notification() {
     answer(notice, outside_parent());
   } else if (data.nr == shim::kFollowCall) {
     answer(notice, follow(thread, data.args[0]));
+  } else if (own_guest() != nullptr && own_guest()->holds(call_in(notice))) {
+    on_guests_call(notice);
   } else {
-    programs::SystemCall call{.number = data.nr};
-    std::ranges::copy(data.args, call.arguments);
-    answer(notice, on_call(thread, call, data.instruction_pointer));
+    answer(notice, on_call(thread, call_in(notice), data.instruction_pointer));
   }
+}
+
+void Tracer::on_guests_call(const seccomp_notif& notice) {
+  const pid_t thread = notice.pid;
+  const programs::SystemCall call = call_in(notice);
+  if (call.number == SYS_rt_sigaction) {
+    if (sets_interrupting_handler(thread, call.arguments[0], call.arguments[1]))
+      attach(thread, kShortSeizePatience);
+    return answer(notice, std::nullopt);
+  }
+  const auto& streams = own_guest()->streams;
+  if (const auto found = streams.find(identity_of(thread, call.arguments[0])); found != streams.end()) {
+    const Guest::HeldCall held{notice, found->second};
+    if (os::send_packet(runner_, &held, sizeof held, {&listener_, 1})) return;
+  }
+  const uint64_t address = notice.data.instruction_pointer;
+  answer(notice, is_routed(call, address) ? on_call(thread, call, address) : std::nullopt);
 }
 
 void Tracer::on_32_bit_call(const seccomp_notif& notice) const {
@@ -408,7 +426,7 @@ bool is_frozen(const os::Fd& cgroup_events) {
 
 void serve(const os::Fd& listener, const os::Fd& cgroup_events, int runner,
            const std::function<void()>& on_hang_up) {
-  Tracer tracer(listener.get());
+  Tracer tracer(listener.get(), runner);
   ioctl(listener.get(), kSetListenerFlags, kWakeOnSameCore);
   const os::Fd children = watch(SIGCHLD);
   const os::Fd freezes = watch(warden::kFreezeSignal);

@@ -196,7 +196,8 @@ Bytes SpaceDirectory::bulletin(uint64_t version) const {
     if (space.replaces) {
       const uint64_t kept = quota_of(spaces_.at(*space.replaces).record.overrides);
       if (kept > quota_of(overrides)) overrides[kMemory] = kept;
-      std::erase_if(bulletin.spaces, [&](const Bulletin::Entry& entry) { return entry.space == space.replaces; });
+      std::erase_if(bulletin.spaces,
+                    [&](const Bulletin::Entry& entry) { return entry.space == space.replaces; });
     }
     if (!overrides.empty()) bulletin.spaces.push_back({id, space.record.name, std::move(overrides)});
   }

@@ -128,12 +128,14 @@ bool SpaceDirectory::run_on(Space& space, const Call& call, const StepContext& c
   return true;
 }
 
-bool SpaceDirectory::create(const Call& call, const StepContext& context, std::optional<KeySpaceId> replaces) {
+bool SpaceDirectory::create(const Call& call, const StepContext& context,
+                            std::optional<KeySpaceId> replaces) {
   const auto& request = std::get<SpaceCall>(call.request);
   const uint32_t creator = call.subject.credentials.uid;
   const uint32_t owner = request.verb == Verb::Enter ? creator : request.owner;
   const bool restores = request.verb == Verb::Restore;
-  std::optional<Overrides> wanted = within_caps(call, owner, replaces ? &spaces_.at(*replaces) : nullptr, context);
+  std::optional<Overrides> wanted =
+      within_caps(call, owner, replaces ? &spaces_.at(*replaces) : nullptr, context);
   if (!wanted) return true;
   const bool is_plain = wanted->empty() && !restores;
   if (change_ && !is_plain) return false;

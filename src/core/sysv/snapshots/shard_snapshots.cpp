@@ -190,7 +190,8 @@ int64_t ShardSnapshots::footprint() {
 int64_t ShardSnapshots::footprint_of(SnapshotId id, const SpaceCopy& copy) {
   int64_t bytes = 0;
   for (const Bytes& piece : copy.pieces) bytes += std::ssize(piece);
-  for (auto at = copy.queues.begin(); at != copy.queues.end(); at = std::ranges::upper_bound(copy.queues, *at))
+  for (auto at = copy.queues.begin(); at != copy.queues.end();
+       at = std::ranges::upper_bound(copy.queues, *at))
     bytes += queue_of(id, *at).footprint_of_copy(id);
   for (const MessageQueue& queue : removed_) bytes += queue.has_copy(id) ? queue.footprint() : 0;
   return bytes;

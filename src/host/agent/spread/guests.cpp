@@ -133,6 +133,7 @@ void Guests::on_readable(Key key) {
     }
     if (!message) return;
     if (std::holds_alternative<spread::Done>(*message)) {
+      guest.senders_pid.reset();
       context_.server.settle_signal(guest.pid, guest.signal, [this, key, message] { report(key, *message); });
       continue;
     }
@@ -152,19 +153,25 @@ void Guests::on_readable(Key key) {
 // A relay gives a signal its sender's pid. The runner sends the others: those for the group, those whose
 // sender's pid is in use here, and those that must stay in order with its reports of stops.
 void Guests::deliver(const Key& key, const spread::Signal& signal) {
-  const auto by_runner = [this, key, signal] {
+  const auto by_runner = [this, key, signal,
+                          alive = std::weak_ptr(alive_)](std::shared_ptr<void> senders_pid) {
+    if (alive.expired()) return;
     const auto found = guests_.find(key);
     if (found == guests_.end() || !found->second.channel) return;
     found->second.signal = signal.number;
-    found->second.channel->send(signal);
+    spread::Signal passed = signal;
+    if (!senders_pid) passed.sender = 0;
+    found->second.channel->send(passed);
+    found->second.senders_pid = std::move(senders_pid);
   };
   const Guest& guest = guests_.at(key);
-  if (!guest.permit || signal.for_group || signal.sender <= 0 || signal.number == SIGCONT) return by_runner();
+  if (!guest.permit || signal.sender <= 0) return by_runner(nullptr);
+  if (signal.for_group || signal.number == SIGCONT) return context_.server.lend_pid(signal.sender, by_runner);
   const programs::Signal relayed{
       guest.pid,     signal.number, signal.queued, signal.queued ? signal.value : 0,
       signal.sender, guest.uid,     guest.uid};
   const auto sent = [this, key, by_runner](int error) {
-    error == 0 ? report(key, spread::Done{}) : by_runner();
+    error == 0 ? report(key, spread::Done{}) : by_runner(nullptr);
   };
   if (stand_ins_.user_of(signal.sender) != guest.uid) return context_.server.deliver(relayed, sent);
   stand_ins_.send_for_worker(relayed, [sent](int error, int32_t, int32_t) { sent(error); });

@@ -41,6 +41,7 @@ class Guests {
     std::shared_ptr<void> permit;  // for its pid
     uint64_t taken = 0;
     int32_t signal = 0;  // that the runner is sending
+    std::shared_ptr<void> senders_pid;
     std::string cgroup;
     os::Fd unread_output;  // see spread::kUnreadOutput
     os::Fd read_output;
@@ -68,6 +69,7 @@ class Guests {
   std::map<pid_t, Runner> runners_;
   Time next_look_;
   bool is_silent_ = false;
+  const std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // last, since a guest that goes ends a loan
 };
 
 }  // namespace keyspan::agent

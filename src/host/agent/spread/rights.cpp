@@ -3,12 +3,16 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <linux/ioprio.h>
 #include <sched.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include "abi/entry_protocol.h"
+#include "agent/spread/cgroup_limits.h"
 #include "os/pidfd.h"
 #include "os/proc.h"
+#include "spread/processors.h"
 
 namespace keyspan::agent {
 namespace {
@@ -111,17 +115,31 @@ spread::Rights rights_to_carry(const programs::Peer& peer, bool is_local_cluster
                         .oom_score = os::read_proc(process, "oom_score_adj"),
                         .network_of = is_local_cluster ? process : 0};
   require(!rights.oom_score.empty(), "its oom_score_adj cannot be read");
+  rights.io_priority =
+      os::must(syscall(SYS_ioprio_get, IOPRIO_WHO_PROCESS, process), "cannot read its priority");
+  rights.cgroups = cgroups_to_carry(process);
+  if (auto allowed = spread::processors_of(process);
+      !std::ranges::includes(allowed, spread::processors_of(0)))
+    rights.processors = std::move(allowed);
   rights.limits = limits_of(process);
   require(!os::has_ended(peer.pidfd.get()), "it has ended");  // or else that was about another process
   return rights;
 }
 
+// The machine's are read before and after the process's, since they may change meanwhile.
 void check_mounts(pid_t process) {
-  const absl::flat_hash_set<std::string> machines = mounts_of(getpid());
-  for (const std::string& mount : mounts_of(process)) {
-    if (!machines.contains(mount) && !mounts_of(getpid()).contains(mount))  // it may be new
-      throw std::runtime_error(
-          fmt::format("it has a mount of its own at {:?}", mount.substr(0, mount.find(' '))));
+  const absl::flat_hash_set<std::string> before = mounts_of(getpid());
+  const absl::flat_hash_set<std::string> own = mounts_of(process);
+  if (own == before) return;
+  const absl::flat_hash_set<std::string> after = mounts_of(getpid());
+  const auto place_of = [](const std::string& mount) { return mount.substr(0, mount.find(' ')); };
+  for (const std::string& mount : own) {
+    if (!before.contains(mount) && !after.contains(mount))
+      throw std::runtime_error(fmt::format("it has a mount of its own at {:?}", place_of(mount)));
+  }
+  for (const std::string& mount : before) {
+    if (!own.contains(mount) && after.contains(mount))
+      throw std::runtime_error(fmt::format("it lacks the machine's mount at {:?}", place_of(mount)));
   }
 }
 

@@ -79,7 +79,8 @@ void StandIns::on_request(Worker& worker, spread::Message& message) {
     if (!std::exchange(worker.has_asked, true)) on_launch(worker, std::move(*launch));
   } else if (std::holds_alternative<spread::Data>(message) || std::holds_alternative<spread::Flow>(message) ||
              std::holds_alternative<spread::Adopted>(message) ||
-             std::holds_alternative<spread::Sync>(message)) {
+             std::holds_alternative<spread::Sync>(message) ||
+             std::holds_alternative<spread::FileAnswer>(message)) {
     post(worker, message);
   } else {
     on_signal_request(worker, message);
@@ -175,7 +176,7 @@ void StandIns::on_message(const Origin& host, uint64_t number, const spread::Mes
   } else if (const auto* done = std::get_if<spread::Done>(&message)) {
     deliver_next(worker, done->error);
   } else if (worker.channel) {
-    worker.launch.reset();
+    if (std::holds_alternative<spread::Started>(message)) worker.launch.reset();
     worker.channel->send(message);
   }
 }

@@ -161,7 +161,7 @@ void StandIns::deliver_next(Worker& worker, int error) {
 // The stand-in answers nothing for now, so this delivery does it. That includes the kill by which a worker
 // has ended its own group.
 void StandIns::deliver_unblockable(Worker& worker, int signal, bool for_group) {
-  deliver(worker, {spread::Signal{signal, for_group}});
+  deliver(worker, {spread::Signal{.number = signal, .for_group = for_group, .is_last = signal == SIGKILL}});
   skip_flushes(worker);
   if (signal != SIGKILL) return;
   for (auto& done : std::exchange(worker.kills, {}))

@@ -3,14 +3,13 @@
 #include <fmt/format.h>
 #include <sys/ioctl.h>
 #include <sys/syscall.h>
-#include <sys/uio.h>
 
 #include <algorithm>
 #include <climits>
-#include <filesystem>
 #include <fstream>
 #include <sstream>
 
+#include "cli/spread/arguments.h"
 #include "os/proc.h"
 
 namespace keyspan::spread {
@@ -19,20 +18,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kLongestPause = 128ms;
-
-std::filesystem::path name_of(pid_t thread, uint64_t descriptor) {
-  std::error_code closed;
-  return std::filesystem::read_symlink(fmt::format("/proc/{}/fd/{}", thread, descriptor), closed);
-}
-
-template <class Item>
-std::vector<Item> read_array(pid_t thread, uint64_t address, uint64_t count) {
-  std::vector<Item> items(std::min<uint64_t>(count, IOV_MAX));
-  const iovec here{items.data(), items.size() * sizeof(Item)};
-  const iovec there{reinterpret_cast<void*>(address), here.iov_len};
-  process_vm_readv(thread, &here, 1, &there, 1, 0);
-  return items;
-}
 
 // The descriptors that a call waits to become readable.
 std::vector<int> watched_by(pid_t thread, long call, uint64_t first, uint64_t second) {
@@ -55,46 +40,94 @@ std::vector<int> watched_by(pid_t thread, long call, uint64_t first, uint64_t se
   return found;
 }
 
-// What a thread asks of the pipe as it sleeps, or 0. One that only watches it has named no size.
-uint64_t awaited_by(pid_t thread, const std::filesystem::path& pipe) {
-  long call = -1;
-  uint64_t first = 0, second = 0, third = 0;
-  std::istringstream(os::read_proc(thread, "syscall")) >> call >> std::hex >> first >> second >> third;
-  const auto is_pipe = [&](uint64_t descriptor) { return name_of(thread, descriptor) == pipe; };
-  if (call == SYS_read && is_pipe(first)) return third;
-  if (call != SYS_readv || !is_pipe(first))
-    return std::ranges::any_of(watched_by(thread, call, first, second), is_pipe) ? PIPE_BUF : 0;
-  uint64_t size = 0;
-  for (const iovec& part : read_array<iovec>(thread, second, third)) size += part.iov_len;
-  return size;
-}
-
-uint32_t awaited_from(int pipe, const os::Fd& cgroup) {
-  if (int unread = 0; ioctl(pipe, FIONREAD, &unread) != 0 || unread != 0) return 0;
-  std::ifstream threads(fmt::format("/proc/self/fd/{}/cgroup.threads", cgroup.get()));
-  for (pid_t thread = 0; threads >> thread;) {
-    if (const uint64_t size = awaited_by(thread, name_of(getpid(), pipe)))
-      return std::min<uint64_t>(size, PIPE_BUF);
-  }
-  return 0;
+bool is_empty(int pipe) {
+  int unread = 0;
+  return ioctl(pipe, FIONREAD, &unread) == 0 && unread == 0;
 }
 
 }  // namespace
 
-void Demand::on_data(uint32_t stream) {
-  if (!wanted_.contains(stream)) return;
-  wanted_[stream] = 0;
-  next_look_ = {};
-  pause_ = {};
+void Demand::ask(uint32_t stream, Want want) {
+  if (std::exchange(inputs_.at(stream).want, want) != want)
+    channel_.send(Flow{stream, want.first, want.second});
+}
+
+bool Demand::admits(const Data& data) {
+  const auto input = inputs_.find(data.stream);
+  if (input == inputs_.end()) return true;
+  end_preview(data.stream);
+  input->second.want = kNothing;
+  if (data.is_preview && !data.bytes.empty()) {
+    if (!is_empty(streams_.sink(data.stream))) return false;
+    input->second.previewed = data.bytes.size();
+    input->second.pipe =
+        os::open_proc(getpid(), fmt::format("fd/{}", streams_.sink(data.stream)), O_RDONLY | O_NONBLOCK);
+  }
+  // A preview lasts until the next look, since another reader may take the real bytes.
+  pause_ = data.is_preview ? kLongestPause : 0ms;
+  next_look_ = Clock::now() + pause_;
+  return true;
+}
+
+// What is missing has gone to a read that the filter does not hold.
+void Demand::end_preview(uint32_t stream) {
+  const size_t shown = std::exchange(inputs_.at(stream).previewed, 0);
+  if (shown == 0) return;
+  const os::Fd out = std::move(inputs_[stream].pipe);
+  std::string rest(shown, '\0');
+  const size_t left = std::max<ssize_t>(read(out.get(), rest.data(), rest.size()), 0);
+  if (left < shown) channel_.send(Flow{stream, Flow::Kind::Skipped, static_cast<uint32_t>(shown - left)});
+}
+
+void Demand::end_previews() {
+  for (const auto& [stream, input] : inputs_) end_preview(stream);
+}
+
+bool Demand::begin_fetch(uint32_t stream, uint64_t size) {
+  Input& input = inputs_.at(stream);
+  end_preview(stream);
+  if (size == 0 || !is_empty(streams_.sink(stream))) return false;
+  // A look may have found this very read already.
+  if (input.want.first == Flow::Kind::Watched || input.want == kNothing)
+    ask(stream, {Flow::Kind::Wanted, std::min<uint64_t>(size, PIPE_BUF)});
+  ask(stream, kNothing);
+  ++input.fetches;
+  return true;
+}
+
+void Demand::end_fetch(uint32_t stream) {
+  --inputs_.at(stream).fetches;
+  end_preview(stream);
+  pause_ = 1ms;
+  next_look_ = Clock::now() + pause_;
+}
+
+Demand::Want Demand::awaited_from(uint32_t stream, const os::Fd& cgroup) const {
+  if (!is_empty(streams_.sink(stream))) return kNothing;
+  const tracer::Guest::File pipe = tracer::identity_of(getpid(), streams_.sink(stream));
+  Want want = kNothing;
+  std::ifstream threads(fmt::format("/proc/self/fd/{}/cgroup.threads", cgroup.get()));
+  for (pid_t thread = 0; threads >> thread;) {
+    const std::optional<programs::SystemCall> call = call_of(thread);
+    if (!call) continue;
+    if (is_read(*call) && tracer::identity_of(thread, call->arguments[0]) == pipe)
+      return {Flow::Kind::Wanted, std::min<uint64_t>(size_of(buffers_of(thread, *call)), PIPE_BUF)};
+    for (const int number : watched_by(thread, call->number, call->arguments[0], call->arguments[1])) {
+      const bool reads_are_held = guest_.streams.contains(pipe) && guest_.reads.contains(number);
+      if (tracer::identity_of(thread, number) == pipe)
+        want = {reads_are_held ? Flow::Kind::Watched : Flow::Kind::Wanted, PIPE_BUF};
+    }
+  }
+  return want;
 }
 
 int Demand::look(const os::Fd& cgroup) {
-  if (wanted_.empty()) return -1;
+  if (std::ranges::all_of(inputs_, [&](const auto& each) { return streams_.sink(each.first) < 0; }))
+    return -1;
   if (Clock::now() < next_look_) return pause_.count();
-  std::erase_if(wanted_, [&](const auto& entry) { return streams_.sink(entry.first) < 0; });
-  for (auto& [stream, wanted] : wanted_) {
-    const uint32_t size = awaited_from(streams_.sink(stream), cgroup);
-    if (std::exchange(wanted, size) != size) channel_.send(Flow{stream, Flow::Kind::Wanted, size});
+  end_previews();
+  for (const auto& [stream, input] : inputs_) {
+    if (input.fetches == 0) ask(stream, awaited_from(stream, cgroup));
   }
   pause_ = std::clamp(2 * pause_, 1ms, kLongestPause);
   next_look_ = Clock::now() + pause_;

@@ -21,9 +21,6 @@ void run_guest(const char* run_dir, bool needs_allocation);
 void survey_process(Launch& launch);
 std::vector<OpenFile> survey_files(const Plan& plan);
 
-// The flags of a pipe that takes the place of a regular file. Packet mode shows where each write ends.
-inline constexpr int kFilePipeFlags = O_DIRECT | O_APPEND;
-
 // For rt_sigaction. libc's own function passes over the two signals that it keeps for itself.
 struct KernelAction {
   sighandler_t handler = SIG_DFL;
@@ -34,9 +31,10 @@ struct KernelAction {
 
 FileId id_of(int file);
 
-// For the runner's child, which is in the node and still root. `pipes` has the worker's end for each file
-// that may be forwarded. If it cannot become the worker, it writes why to `report`.
+// For the runner's child, which is in the node and still root. `pipes` has the worker's end for each pipe
+// that is forwarded, and `remote_files` is RemoteFiles::folder(). If it cannot become the worker, it writes
+// why to `report`.
 [[noreturn]] void become_worker(Launch& launch, const enter::Admission& admission, const os::Fd& tracer,
-                                std::vector<os::Fd> pipes, os::Fd report);
+                                std::vector<os::Fd> pipes, int remote_files, os::Fd report);
 
 }  // namespace keyspan::spread

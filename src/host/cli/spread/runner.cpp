@@ -7,6 +7,7 @@
 #include <sched.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/prctl.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
@@ -16,10 +17,13 @@
 #include <fstream>
 
 #include "abi/spread_marks.h"
-#include "cli/spread/demand.h"
+#include "cli/spread/held_calls.h"
 #include "cli/spread/parts.h"
+#include "cli/spread/remote_files.h"
 #include "os/pidfd.h"
 #include "os/proc.h"
+#include "os/spare_pids.h"
+#include "shim/runtime/kernel.h"
 #include "tracer/guest.h"
 
 namespace keyspan::spread {
@@ -50,6 +54,13 @@ enter::Admission enter_as(const Rights& rights, const char* run_dir) {
   return admission;
 }
 
+// The worker's own cgroup will be a child of the runner's.
+void join_job(const fs::path& cgroup) {
+  const os::Fd members(open((cgroup / "cgroup.procs").c_str(), O_WRONLY | O_CLOEXEC));
+  os::must(members ? write(members.get(), "0", 1) : -1,
+           "cannot join its Slurm job's cgroup, which needs PrologFlags=Contain");
+}
+
 // A process group that neither the runner nor the worker leads. Its leader stays a zombie, which keeps the
 // id.
 pid_t make_group() {
@@ -57,6 +68,25 @@ pid_t make_group() {
   if (leader == 0) _exit(setpgid(0, 0));
   setpgid(leader, leader);
   return leader;
+}
+
+// Has a relay send it, so that it names its sender; see abi/relay_mark.h. The relay can name `group` only by
+// joining it. Gives nothing if the pid is in use on this node.
+std::optional<int> send_as(pid_t sender, uid_t user, pid_t group, pid_t target, int signal) {
+  const os::Fd go(eventfd(0, EFD_CLOEXEC));
+  const long relay = os::clone_with_pid(
+      {}, sender, [](clone_args& child) { return shim::raw(SYS_clone3, &child, sizeof child); });
+  if (relay < 0) return std::nullopt;
+  if (eventfd_t count = 0; relay == 0) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    const bool is_sent =
+        eventfd_read(go.get(), &count) == 0 && setresuid(user, user, 0) == 0 && kill(target, signal) == 0;
+    _exit(is_sent ? 0 : errno);
+  }
+  target > 0 || setpgid(relay, group) == 0 ? eventfd_write(go.get(), 1) : kill(relay, SIGKILL);
+  int status = 0;
+  while (waitpid(relay, &status, __WALL | WUNTRACED) > 0 && WIFSTOPPED(status)) kill(relay, SIGCONT);
+  return WIFEXITED(status) ? std::optional(WEXITSTATUS(status)) : std::nullopt;
 }
 
 class Runner {
@@ -70,19 +100,25 @@ class Runner {
   void serve();
 
  private:
-  std::vector<os::Fd> make_pipes();
+  std::vector<os::Fd> forward_files();
   os::Fd open_in_cgroup(const char* name, int flags) const;
   bool read_report();
   void on_message(Message& message);
   int send_signal(const Signal& signal) const;
+  int look();
+  void kill_all();
   void reap();
   bool has_processes() const;
 
   Channel& channel_;
   Launch& launch_;
   Streams streams_{channel_, [] { eventfd_write(kReadOutput, 1); }};
-  Demand demand_{channel_, streams_};
   tracer::Guest& guest_ = tracer::make_guest();
+  Demand demand_{channel_, streams_, guest_};
+  OriginCalls origin_{channel_};
+  HeldCalls held_calls_{launch_, origin_, streams_, demand_};
+  std::optional<RemoteFiles> files_;
+  bool has_tracer_ = true;
   enter::Admission admission_;
   enter::Helper tracer_;
   os::Fd events_;
@@ -95,9 +131,15 @@ class Runner {
 };
 
 Runner::~Runner() {
-  if (worker_ != 0) std::ignore = write(open_in_cgroup("cgroup.kill", O_WRONLY).get(), "1", 1);
+  kill_all();
   if (!status_) unlink(mark_.c_str());
   while (wait(nullptr) > 0) continue;
+}
+
+// In this order, so that no process sees its files fail.
+void Runner::kill_all() {
+  if (worker_ != 0) std::ignore = write(open_in_cgroup("cgroup.kill", O_WRONLY).get(), "1", 1);
+  if (files_) files_->disconnect();
 }
 
 os::Fd Runner::open_in_cgroup(const char* name, int flags) const {
@@ -119,14 +161,15 @@ void Runner::start(const char* run_dir) {
   guest_.session.at_origin = launch_.session;
   guest_.group.here = make_group();
   guest_.group.at_origin = launch_.group;
+  for (const std::string& cgroup : rights.cgroups) join_job(cgroup);
   admission_ = enter_as(rights, run_dir);
+  std::vector<os::Fd> pipes = forward_files();
   tracer_ = enter::fork_tracer(admission_);
   events_ = open_in_cgroup("cgroup.events", O_RDONLY);
   os::must(setns(admission_.init.get(), CLONE_NEWPID | CLONE_NEWIPC), "cannot enter the node");
   if (admission_.time_namespace)
     os::must(setns(admission_.time_namespace.get(), CLONE_NEWTIME), "cannot enter the key space");
 
-  std::vector<os::Fd> pipes = make_pipes();
   std::array<int, 2> ends{};
   os::must(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "cannot make a socket");
   report_ = os::Fd(ends[0]);
@@ -140,7 +183,8 @@ void Runner::start(const char* run_dir) {
       os::must(syscall(SYS_clone3, &arguments, sizeof arguments), "cannot start a process with its pid");
   if (worker_ == 0) {
     report_ = {};
-    become_worker(launch_, admission_, tracer_.socket, std::move(pipes), std::move(report));
+    become_worker(launch_, admission_, tracer_.socket, std::move(pipes), files_ ? files_->folder() : -1,
+                  std::move(report));
   }
   guest_.host_pid = worker_;
   mark_ = fs::path(run_dir) / kGuestMarks / std::to_string(rights.pid);
@@ -152,16 +196,23 @@ void Runner::start(const char* run_dir) {
   send(report_.get(), "", 1, MSG_NOSIGNAL);
 }
 
-std::vector<os::Fd> Runner::make_pipes() {
+// Gives the worker's end of each pipe.
+std::vector<os::Fd> Runner::forward_files() {
   if (launch_.files.size() > kMostFiles) throw std::runtime_error("it has too many files open");
   std::vector<os::Fd> workers_ends(launch_.files.size());
   for (uint32_t stream = 0; stream < launch_.files.size(); ++stream) {
     const OpenFile& file = launch_.files[stream];
     if (file.way == OpenFile::Way::Reopen) continue;
+    if (file.is_regular) {
+      if (!files_) files_.emplace(launch_, origin_);
+      held_calls_.watch(guest_, stream, files_->identity_of(stream));
+      continue;
+    }
     std::array<int, 2> ends{};
     os::must(pipe2(ends.data(), O_CLOEXEC), "cannot make a pipe");
     // Or else the worker could not open /dev/stdout.
     os::must(fchown(ends[0], launch_.rights.uid, launch_.rights.gid), "cannot give a pipe to its user");
+    held_calls_.watch(guest_, stream, tracer::identity_of(getpid(), ends[0]));
     workers_ends[stream] = os::Fd(ends[file.is_input() ? 0 : 1]);
     if (file.is_input()) {
       streams_.add_sink(stream, os::Fd(ends[1]));
@@ -169,24 +220,30 @@ std::vector<os::Fd> Runner::make_pipes() {
     } else {
       epoll_event readable{EPOLLIN};
       os::must(epoll_ctl(kUnreadOutput, EPOLL_CTL_ADD, ends[0], &readable), "cannot watch a pipe");
-      streams_.add_output(stream, os::Fd(ends[0]), file.is_regular);
+      streams_.add_output(stream, os::Fd(ends[0]));
     }
   }
   return workers_ends;
 }
 
 void Runner::serve() {
-  for (int timeout_ms = -1; !channel_.is_broken(); timeout_ms = demand_.look(admission_.cgroup)) {
-    std::array<pollfd, 3> watched{{{channel_.socket(), channel_.events()},
+  for (int timeout_ms = -1; !channel_.is_broken(); timeout_ms = look()) {
+    // The report is looked at after the calls, so that no output overtakes Started.
+    std::array<pollfd, 5> watched{{{channel_.socket(), channel_.events()},
+                                   {has_tracer_ ? tracer_.socket.get() : -1, POLLIN},
+                                   {files_ ? files_->device() : -1, POLLIN},
                                    {report_ ? report_.get() : signals_.get(), POLLIN},
                                    {status_ ? events_.get() : -1, POLLPRI}}};
+    const auto& [agent, held_call, file_call, news, cgroup] = watched;
     if (channel_.has_message()) timeout_ms = 0;
-    if (report_) {  // no output may overtake Started
+    if (report_) {
       poll(watched.data(), watched.size(), timeout_ms);
-      if (watched[1].revents != 0 && !read_report()) return;
+      if (news.revents != 0 && !read_report()) return;
     } else {
       streams_.wait(watched, timeout_ms);
     }
+    if (held_call.revents != 0) has_tracer_ = held_calls_.serve(held_call.fd);
+    if (file_call.revents != 0) files_->serve();
     while (std::optional<Message> message = channel_.receive()) on_message(*message);
     if (report_) continue;
     if (sync_due_) {
@@ -194,10 +251,11 @@ void Runner::serve() {
       channel_.send(*std::exchange(sync_due_, std::nullopt));
     }
     const bool had_ended = status_.has_value();
-    if (watched[1].revents != 0) reap();
+    if (news.revents != 0) reap();
     if (!status_) continue;
     const bool is_last = !has_processes();
     if (had_ended && !is_last) continue;
+    demand_.end_previews();
     streams_.read_last_pieces();
     channel_.send(Ended{*status_, is_last});
     if (is_last) return;
@@ -215,11 +273,22 @@ bool Runner::read_report() {
 }
 
 void Runner::on_message(Message& message) {
-  if (const auto* data = std::get_if<Data>(&message)) demand_.on_data(data->stream);
+  if (const auto* data = std::get_if<Data>(&message); data != nullptr && !demand_.admits(*data)) return;
   streams_.on_message(message);
   if (const auto* sync = std::get_if<Sync>(&message)) sync_due_ = *sync;
   if (const auto* adopted = std::get_if<Adopted>(&message)) guest_.parent = adopted->parent;
-  if (const auto* signal = std::get_if<Signal>(&message)) channel_.send(Done{send_signal(*signal)});
+  if (const auto* answer = std::get_if<FileAnswer>(&message)) origin_.on_answer(*answer);
+  if (const auto* signal = std::get_if<Signal>(&message)) {
+    const int error = send_signal(*signal);
+    if (signal->is_last) kill_all();
+    origin_.look(true);
+    channel_.send(Done{error});
+  }
+}
+
+// Gives the sooner of two time-outs for poll, in which -1 is never.
+int Runner::look() {
+  return static_cast<int>(std::min<unsigned>(demand_.look(admission_.cgroup), origin_.look()));
 }
 
 // With the user's rights, except that no worker survives its stand-in.
@@ -227,6 +296,12 @@ int Runner::send_signal(const Signal& signal) const {
   const pid_t target = signal.for_new_group ? -worker_ : signal.for_group ? -guest_.group.here : worker_;
   if (signal.number == SIGKILL && !status_ && !signal.for_new_group) kill(worker_, SIGKILL);
   if (status_ && !signal.for_group) return ESRCH;
+  if (signal.sender > 0 && !status_ && !signal.queued) {
+    const pid_t in_node = signal.for_group ? 0 : launch_.rights.pid;
+    if (const auto error =
+            send_as(signal.sender, launch_.rights.uid, guest_.group.here, in_node, signal.number))
+      return *error;
+  }
   if (setresuid(launch_.rights.uid, launch_.rights.uid, 0) != 0) return errno;
   const sigval value{.sival_ptr = reinterpret_cast<void*>(signal.value)};
   const int result =

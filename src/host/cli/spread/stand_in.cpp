@@ -8,6 +8,7 @@
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <cstring>
@@ -15,6 +16,7 @@
 
 #include "abi/entry_protocol.h"
 #include "cli/spread/parts.h"
+#include "cli/spread/real_files.h"
 #include "cli/spread/streams.h"
 #include "os/pidfd.h"
 #include "os/standard_error.h"
@@ -36,9 +38,16 @@ SignalSet set_blocked(SignalSet blocked) {
   return before;
 }
 
-void say(std::string_view program, std::string_view what) {
-  if (os::is_standard_error(STDERR_FILENO, syscall))
-    fputs(fmt::format("keyspan: {:?} {}\n", program, what).c_str(), stderr);
+void say(std::string_view program, std::string_view what, int stream = STDERR_FILENO) {
+  const std::string line = fmt::format("keyspan: {:?} {}\n", program, what);
+  if (os::is_standard_error(stream, syscall)) std::ignore = write(stream, line.data(), line.size());
+}
+
+// Then `keyspan run` has it open too, so nobody waits for the worker to close it.
+bool is_jobs_standard_error(const Launch& launch) {
+  const std::vector<uint64_t> outside = Plan::parse(launch.plan).value_or(Plan{}).outside_files;
+  struct stat file{};
+  return marked(SYS_fstat, STDERR_FILENO, &file) == 0 && std::ranges::count(outside, file.st_ino) != 0;
 }
 
 [[noreturn]] void end_as(int status) {
@@ -129,9 +138,11 @@ class StandIn {
       static_cast<int>(raw(SYS_signalfd4, -1, &kAllSignals, sizeof kAllSignals, SFD_CLOEXEC | SFD_NONBLOCK))};
   Channel channel_{socket_.get()};
   Streams streams_{channel_};
+  RealFiles files_;
   std::optional<Witness> witness_;
   os::Fd parent_;
-  bool started_ = false;  // until then signals stay pending, since the worker may yet run here
+  os::Fd standard_error_;  // for a message after the worker has closed its own
+  bool started_ = false;   // until then signals stay pending, since the worker may yet run here
   int flushes_due_ = 0;
   uint64_t continues_ = 0;
   int stop_due_ = 0;
@@ -193,6 +204,11 @@ void StandIn::on_message(Message& message) {
   if (std::holds_alternative<Started>(message)) on_started();
   if (std::holds_alternative<Flush>(message)) ++flushes_due_;
   if (std::holds_alternative<Sync>(message)) channel_.send(message);
+  if (auto* call = std::get_if<FileCall>(&message)) {
+    // A worker that could not start closes its files, and will need them here.
+    if (!started_ && call->verb == FileCall::Verb::Close) call->verb = FileCall::Verb::Echo;
+    channel_.send(files_.serve(*call));
+  }
   if (const auto* kill = std::get_if<Kill>(&message)) channel_.send(Done{send_for_worker(*kill)});
   if (const auto* stop = std::get_if<Stopped>(&message))
     stop_due_ = stop->continues == continues_ ? stop->signal : 0;
@@ -207,10 +223,12 @@ void StandIn::on_message(Message& message) {
 // One descriptor of each is enough, and the worker's close must close them all.
 void StandIn::on_started() {
   started_ = true;
+  if (is_jobs_standard_error(launch_)) standard_error_ = os::Fd(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, 3));
   for (uint32_t stream = 0; stream < launch_.files.size(); ++stream) {
     const OpenFile& file = launch_.files[stream];
     if (file.way == OpenFile::Way::Reopen) continue;
     for (const int copy : std::span(file.descriptors).subspan(1)) close(copy);
+    if (file.is_regular) continue;
     os::Fd own(file.descriptors[0]);
     if (file.is_input()) {
       streams_.add_source(stream, std::move(own), file.way == OpenFile::Way::InputOnDemand);
@@ -276,10 +294,12 @@ void StandIn::end_if_due() {
   const bool is_done = is_over_ && !streams_.has_unwritten();
   if (is_heir_ && is_done) _exit(0);
   if (is_heir_ || (streams_.has_unwritten() && !is_urged_)) return;
-  if (const int error = streams_.file_error()) {
-    say(launch_.program, fmt::format("has lost output: {}", strerror(error)));
+  const auto fail = [&](const std::string& why) {
+    say(launch_.program, why, standard_error_ ? standard_error_.get() : STDERR_FILENO);
     if (*status_ == 0) status_ = W_EXITCODE(enter::kExitKeyspanFailed, 0);
-  }
+  };
+  if (const int error = files_.finish()) fail(fmt::format("has lost output: {}", strerror(error)));
+  if (streams_.has_spoiled_input()) fail("has taken input that was another reader's");
   witness_.reset();
   if (is_done || fork() != 0) end_as(*status_);
   prctl(PR_SET_NAME, "keyspan-heir");

@@ -2,7 +2,6 @@
 
 #include <poll.h>
 
-#include <chrono>
 #include <deque>
 #include <functional>
 #include <map>
@@ -13,9 +12,8 @@
 
 namespace keyspan::spread {
 
-// One side of a worker's forwarded files. It reads sources and writes sinks, in pieces of at most PIPE_BUF
-// that it never splits, so that the writes of several workers to one pipe stay whole. Pieces for a regular
-// file are larger, since Linux keeps every write to one whole.
+// One side of a worker's forwarded pipes and terminals. It reads sources and writes sinks, in pieces of at
+// most PIPE_BUF that it never splits, so that the writes of several workers to one pipe stay whole.
 class Streams {
  public:
   // wait() calls `before_read` before it reads a source.
@@ -26,8 +24,11 @@ class Streams {
   void add_source(uint32_t stream, os::Fd file, bool on_demand = false);
   void add_sink(uint32_t stream, os::Fd file);
 
-  // A source that the worker writes. For a regular file, its end must have kFilePipeFlags.
-  void add_output(uint32_t stream, os::Fd pipe, bool is_for_file);
+  // A source that the worker writes.
+  void add_output(uint32_t stream, os::Fd pipe);
+
+  // Sends bytes as if they had come through an output's pipe. False if its reader is far behind, or gone.
+  bool send_output(uint32_t stream, std::string_view bytes);
 
   // Ignores what is not about a stream.
   void on_message(Message& message);
@@ -44,36 +45,29 @@ class Streams {
   void close_sources() { sources_.clear(); }
   bool has_unwritten() const;
 
-  // Why output for a regular file was lost, or 0.
-  int file_error() const { return file_error_; }
+  // Whether the worker has left shared input unread, or read a preview of what another process took.
+  bool has_spoiled_input() const { return has_spoiled_input_; }
 
   // -1 once it is closed.
   int sink(uint32_t stream) const;
 
  private:
-  using Clock = std::chrono::steady_clock;
-
   struct Source {
     os::Fd file;
     bool on_demand = false;
     size_t wanted = 0;
     int64_t in_flight = 0;
-    bool is_for_file = false;
-    std::string open_write;  // whole pages, which more of the same write may follow
-    size_t packets = 0;      // since the pipe was last seen empty
-    Clock::time_point read_at;
+    bool previews = false;
+    std::string last_preview;
   };
 
   struct Sink {
     os::Fd file;
-    bool is_regular = false;
     std::deque<std::string> pieces;
     int64_t unwritten = 0;
   };
 
-  void read_piece(uint32_t stream, bool is_urgent = false);
-  void read_writes(uint32_t stream, bool is_urgent);
-  bool has_room(const Source& source) const;
+  void read_piece(uint32_t stream);
   void write_pieces(uint32_t stream);
   void break_sink(uint32_t stream);
 
@@ -81,7 +75,7 @@ class Streams {
   std::function<void()> before_read_;
   std::map<uint32_t, Source> sources_;
   std::map<uint32_t, Sink> sinks_;
-  int file_error_ = 0;
+  bool has_spoiled_input_ = false;
 };
 
 }  // namespace keyspan::spread

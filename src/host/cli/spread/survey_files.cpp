@@ -113,7 +113,7 @@ Way way_of_file(const OpenFile& file, const struct stat& status, const Plan& pla
 }
 
 Way way_of_pipe(const OpenFile& file, const std::vector<OpenFile>& all, const Plan& plan) {
-  if ((file.flags & kFilePipeFlags) == O_DIRECT) refuse(file, "a pipe in packet mode");
+  if ((file.flags & O_DIRECT) != 0) refuse(file, "a pipe in packet mode");
   if ((file.flags & O_ACCMODE) == O_RDWR) refuse(file, "both ends of a named pipe");
   if ((file.flags & O_ACCMODE) == O_WRONLY) return Way::Output;
   // Many a worker keeps the end of its pipe that is its master's, or its master's input, and never reads it.
@@ -131,7 +131,8 @@ Way way_of_pipe(const OpenFile& file, const std::vector<OpenFile>& all, const Pl
 // A terminal or a socket is one open file for both directions.
 void add_two_way(OpenFile file, std::vector<OpenFile>& files) {
   if (file.descriptors[0] == STDIN_FILENO) {
-    files.push_back({.way = Way::InputOnDemand, .descriptors = {STDIN_FILENO}});
+    files.push_back(
+        {.way = Way::InputOnDemand, .descriptors = {STDIN_FILENO}, .is_terminal = file.is_terminal});
     file.descriptors.erase(file.descriptors.begin());
   }
   file.way = Way::Output;
@@ -185,11 +186,14 @@ std::vector<OpenFile> survey_files(const Plan& plan) {
       file.id = {};
     } else if (S_ISREG(status.st_mode) || S_ISDIR(status.st_mode)) {
       file.way = way_of_file(file, status, plan);
+      if (file.way == Way::Output && (file.flags & O_DIRECT) != 0)
+        refuse(file, "shared, and open for direct I/O");
       file.is_regular = S_ISREG(status.st_mode);
       file.offset = lseek(number, 0, SEEK_CUR);
     } else if (S_ISFIFO(status.st_mode)) {
       file.way = way_of_pipe(file, found, plan);
     } else if (file.descriptors.back() <= STDERR_FILENO && (is_jobs_socket || isatty(number) != 0)) {
+      file.is_terminal = !is_jobs_socket;
       add_two_way(std::move(file), files);
       continue;
     } else {

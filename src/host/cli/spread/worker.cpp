@@ -2,6 +2,7 @@
 // rights.
 
 #include <fmt/format.h>
+#include <linux/ioprio.h>
 #include <linux/keyctl.h>
 #include <sched.h>
 #include <sys/personality.h>
@@ -12,9 +13,11 @@
 #include <cstring>
 
 #include "cli/spread/parts.h"
+#include "cli/spread/remote_files.h"
 #include "os/proc.h"
 #include "os/standard_error.h"
 #include "shim/runtime/kernel.h"
+#include "spread/processors.h"
 
 namespace keyspan::spread {
 namespace {
@@ -29,6 +32,9 @@ void take_rights(const Rights& rights) {
     limit.rlim_cur = limit.rlim_max = std::max<rlim_t>(limit.rlim_max, rights.limits.at(resource).second);
     os::must(setrlimit(resource, &limit), "cannot have its limits");
   }
+  take_processors(rights);
+  os::must(syscall(SYS_ioprio_set, IOPRIO_WHO_PROCESS, 0, rights.io_priority),
+           "cannot have its I/O priority");
   const sched_param priority{rights.priority};
   os::must(sched_setscheduler(0, rights.policy, &priority), "cannot have its scheduling policy");
   os::must(setpriority(PRIO_PROCESS, 0, rights.nice), "cannot have its priority");
@@ -67,7 +73,7 @@ void find_folder_and_program(const Launch& launch) {
     throw std::runtime_error("the program has another size or time of change");
 }
 
-os::Fd open_file(const OpenFile& file, os::Fd pipe) {
+os::Fd open_file(const OpenFile& file, uint32_t stream, os::Fd pipe, int remote_files) {
   // Root may have opened a log for a job that then changed its user.
   const bool reopens =
       file.way == Way::Reopen || (file.way == Way::ReopenOrOutput && access(file.path.c_str(), W_OK) == 0);
@@ -78,8 +84,14 @@ os::Fd open_file(const OpenFile& file, os::Fd pipe) {
     if (file.offset > 0) os::must(lseek(reopened.get(), file.offset, SEEK_SET), "cannot set a file's offset");
     return reopened;
   }
-  if (!pipe) throw std::runtime_error(fmt::format("the open file {:?} is not shared", file.path));
-  fcntl(pipe.get(), F_SETFL, file.is_regular ? kFilePipeFlags : file.flags & (O_NONBLOCK | O_APPEND));
+  if (file.way == Way::Reopen)
+    throw std::runtime_error(fmt::format("the open file {:?} is not shared", file.path));
+  if (file.is_regular) {
+    const int flags = (file.flags & (O_ACCMODE | O_APPEND | O_NONBLOCK | O_SYNC)) | O_CLOEXEC;
+    const long opened = shim::marked(SYS_openat, remote_files, RemoteFiles::name_of(stream).c_str(), flags);
+    return os::Fd(os::must(shim::to_libc(opened), "cannot open a forwarded file"));
+  }
+  fcntl(pipe.get(), F_SETFL, file.flags & (O_NONBLOCK | O_APPEND));
   return pipe;
 }
 
@@ -88,7 +100,8 @@ os::Fd copy_from(int lowest, const os::Fd& file) {
 }
 
 // Each goes by way of a number that none of them is to have.
-void place_files(const std::vector<OpenFile>& files, std::vector<os::Fd> pipes, os::Fd& report) {
+void place_files(const std::vector<OpenFile>& files, std::vector<os::Fd> pipes, int remote_files,
+                 os::Fd& report) {
   int highest = 0;
   for (const OpenFile& file : files) {
     for (const int number : file.descriptors) highest = std::clamp(number, highest, INT32_MAX - 1);
@@ -96,7 +109,7 @@ void place_files(const std::vector<OpenFile>& files, std::vector<os::Fd> pipes, 
   report = copy_from(highest + 1, report);
   std::vector<os::Fd> opened;
   for (size_t i = 0; i < files.size(); ++i) {
-    opened.push_back(copy_from(highest + 1, open_file(files[i], std::move(pipes[i]))));
+    opened.push_back(copy_from(highest + 1, open_file(files[i], i, std::move(pipes[i]), remote_files)));
     if (files[i].is_standard_error) os::mark_standard_error(opened[i].get(), syscall);
   }
   os::must(close_range(0, ~0U, CLOSE_RANGE_CLOEXEC), "cannot close the runner's files");
@@ -116,7 +129,7 @@ std::vector<char*> split(std::string& words) {
 }  // namespace
 
 void become_worker(Launch& launch, const enter::Admission& admission, const os::Fd& tracer,
-                   std::vector<os::Fd> pipes, os::Fd report) {
+                   std::vector<os::Fd> pipes, int remote_files, os::Fd report) {
   try {
     enter::mount_node_view(admission);
     enter::install_filter(tracer, 0, launch.parent);
@@ -125,7 +138,7 @@ void become_worker(Launch& launch, const enter::Admission& admission, const os::
     if (char go = 0; read(report.get(), &go, 1) != 1) _exit(enter::kExitKeyspanFailed);  // it has its group
     if (launch.session == launch.rights.pid) setsid();
     find_folder_and_program(launch);
-    place_files(launch.files, std::move(pipes), report);
+    place_files(launch.files, std::move(pipes), remote_files, report);
     const std::vector<char*> arguments = split(launch.arguments);
     const std::vector<char*> environment = split(launch.environment);
     umask(launch.umask);

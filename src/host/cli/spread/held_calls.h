@@ -1,0 +1,40 @@
+#pragma once
+
+#include <linux/seccomp.h>
+#include <sys/uio.h>
+
+#include "cli/spread/demand.h"
+#include "cli/spread/origin_calls.h"
+#include "tracer/guest.h"
+
+namespace keyspan::spread {
+
+// Serves the calls on forwarded files that the guest's filter holds, and that its tracer passes on. A filter
+// sees only a descriptor's number, so it holds those at the inherited numbers and the three standard ones.
+class HeldCalls {
+ public:
+  HeldCalls(const Launch& launch, OriginCalls& origin, Streams& streams, Demand& demand)
+      : launch_(launch), origin_(origin), streams_(streams), demand_(demand) {}
+
+  // Call it for each forwarded file, before the tracer starts.
+  void watch(tracer::Guest& guest, uint32_t stream, tracer::Guest::File identity);
+
+  // False once the tracer has gone.
+  bool serve(int tracer);
+
+ private:
+  void seek(const seccomp_notif& notice, const OpenFile& file);
+  void write(const seccomp_notif& notice, uint32_t stream, const std::vector<iovec>& buffers);
+  void read(const seccomp_notif& notice, uint32_t stream, uint64_t size);
+
+  // Without a result, the call goes on to this machine's kernel.
+  void answer(const seccomp_notif& notice, std::optional<long> result = std::nullopt) const;
+
+  const Launch& launch_;
+  OriginCalls& origin_;
+  Streams& streams_;
+  Demand& demand_;
+  os::Fd listener_;
+};
+
+}  // namespace keyspan::spread

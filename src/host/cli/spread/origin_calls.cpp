@@ -1,0 +1,53 @@
+#include "cli/spread/origin_calls.h"
+
+#include <csignal>
+
+#include "os/proc.h"
+#include "shim/runtime/kernel.h"
+
+namespace keyspan::spread {
+namespace {
+
+constexpr std::chrono::milliseconds kLookInterval{50};
+
+// For the thread or its process.
+shim::SignalSet pending_signals(pid_t thread) {
+  const std::string status = os::read_proc(thread, "status");
+  shim::SignalSet pending = 0;
+  for (const std::string_view label : {"\nSigPnd:", "\nShdPnd:"}) {
+    if (const size_t at = status.find(label); at != std::string::npos)
+      pending |= strtoull(&status[at + label.size()], nullptr, 16);
+  }
+  return pending;
+}
+
+}  // namespace
+
+void OriginCalls::ask(pid_t thread, FileCall call, Done done) {
+  if (open_.empty()) next_look_ = Clock::now() + kLookInterval;
+  call.number = ++last_number_;
+  open_[call.number] = {thread, std::move(done)};
+  channel_.send(std::move(call));
+}
+
+void OriginCalls::on_answer(const FileAnswer& answer) {
+  if (const auto entry = open_.extract(answer.number)) entry.mapped().done(answer);
+}
+
+int OriginCalls::look(bool at_once) {
+  if (open_.empty()) return -1;
+  if (!at_once && Clock::now() < next_look_) return kLookInterval.count();
+  for (auto next = open_.begin(); next != open_.end();) {
+    const auto& [number, call] = *next++;
+    const shim::SignalSet pending = pending_signals(call.thread);
+    if ((pending & shim::signal_bit(SIGKILL)) != 0) {
+      on_answer({number, -EINTR});
+    } else if ((pending & shim::signal_bit(SIGSTOP)) != 0) {  // the kernel may have woken only this thread
+      for (const pid_t sibling : os::threads_of(call.thread)) syscall(SYS_tkill, sibling, SIGSTOP);
+    }
+  }
+  next_look_ = Clock::now() + kLookInterval;
+  return kLookInterval.count();
+}
+
+}  // namespace keyspan::spread

@@ -1,0 +1,200 @@
+#include "cli/spread/remote_files.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include <csignal>
+#include <thread>
+
+#include "cli/spread/arguments.h"
+#include "fuse/device.h"
+
+namespace keyspan::spread {
+namespace {
+
+using namespace std::chrono_literals;
+using fuse::parse;
+using Verb = FileCall::Verb;
+
+constexpr uint64_t kFirstFile = FUSE_ROOT_ID + 1;
+constexpr uint32_t kLargestPiece = Channel::kLargestMessage / 2;
+constexpr uint16_t kPagesInPiece = 256;  // each buffer of a writev takes at least one
+constexpr size_t kBufferSize = kLargestPiece + FUSE_MIN_READ_BUFFER;
+
+// A handle is a descriptor of the stand-in's, with this bit if the worker has inherited it.
+constexpr uint64_t kInherited = uint64_t{1} << 32;
+
+FileCall call_on(uint64_t handle, Verb verb, uint64_t offset = 0, uint64_t size = 0) {
+  return {.verb = verb,
+          .descriptor = static_cast<int32_t>(handle),
+          .offset = (handle & kInherited) != 0 ? -1 : static_cast<int64_t>(offset),
+          .size = size};
+}
+
+// 0 for a call such as sendfile, which Linux does not keep whole either.
+uint64_t size_of_write(pid_t thread) {
+  std::optional<programs::SystemCall> call;
+  while (!(call = call_of(thread))) std::this_thread::sleep_for(1us);  // it is about to sleep
+  return is_write(*call) ? size_of(buffers_of(thread, *call)) : 0;
+}
+
+}  // namespace
+
+RemoteFiles::RemoteFiles(const Launch& launch, OriginCalls& origin)
+    : launch_(launch),
+      origin_(origin),
+      device_(fuse::open_device()),
+      root_(fuse::mount_on(device(), false, kLargestPiece)),
+      buffer_(std::make_unique_for_overwrite<std::byte[]>(kBufferSize)) {}
+
+tracer::Guest::File RemoteFiles::identity_of(uint32_t stream) const {
+  return {tracer::identity_of(getpid(), folder()).first, kFirstFile + stream};
+}
+
+void RemoteFiles::serve() {
+  const ssize_t size = read(device(), buffer_.get(), kBufferSize);
+  if (size < 0 && errno != EAGAIN) disconnect();
+  if (size < 0) return;
+  const std::span<const std::byte> request(buffer_.get(), size);
+  const auto header = parse<fuse_in_header>(request);
+  const std::span body = request.subspan(sizeof header);
+  switch (header.opcode) {
+    case FUSE_INIT:
+      return answer(header.unique,
+                    fuse_init_out{.major = FUSE_KERNEL_VERSION,
+                                  .minor = fuse::kMinorVersion,
+                                  .flags = FUSE_ATOMIC_O_TRUNC | FUSE_MAX_PAGES | FUSE_POSIX_LOCKS,
+                                  .max_write = kLargestPiece,
+                                  .max_pages = kPagesInPiece});
+    case FUSE_LOOKUP:
+      return look_up(header.unique, reinterpret_cast<const char*>(body.data()));
+    case FUSE_STATFS:
+      return answer(header.unique, fuse_statfs_out{{.bsize = PIPE_BUF}});
+    case FUSE_INTERRUPT:  // as on a disk, a signal waits for the call
+    case FUSE_FORGET:
+    case FUSE_BATCH_FORGET:
+      return;
+    default:
+      return header.nodeid < kFirstFile ? send(header.unique, ENOSYS) : serve_file(header, body);
+  }
+}
+
+void RemoteFiles::look_up(uint64_t request, std::string_view name) {
+  for (uint32_t stream = 0; stream < launch_.files.size(); ++stream) {
+    if (name != name_of(stream)) continue;
+    const uint64_t node = kFirstFile + stream;
+    return answer(request, fuse_entry_out{.nodeid = node,
+                                          .entry_valid = UINT32_MAX,
+                                          .attr = {.ino = node, .mode = S_IFREG | 0600, .nlink = 1}});
+  }
+  send(request, ENOENT);
+}
+
+void RemoteFiles::serve_file(const fuse_in_header& header, std::span<const std::byte> body) {
+  switch (header.opcode) {
+    case FUSE_OPEN:
+      return open(header, static_cast<int>(parse<fuse_open_in>(body).flags));
+    case FUSE_RELEASE: {
+      const FileCall close = call_on(parse<fuse_release_in>(body).fh, Verb::Close);
+      std::erase(descriptors_[header.nodeid], close.descriptor);
+      return ask(header, close);
+    }
+    case FUSE_READ: {
+      const auto wanted = parse<fuse_read_in>(body);
+      return ask(
+          header, call_on(wanted.fh, Verb::Read, wanted.offset, wanted.size),
+          [=, this](const FileAnswer& got) { send(header.unique, 0, std::as_bytes(std::span(got.bytes))); });
+    }
+    case FUSE_WRITE:
+      return write(header, body);
+    case FUSE_FSYNC:
+      return ask(header, call_on(parse<fuse_fsync_in>(body).fh, Verb::Sync));
+    case FUSE_GETATTR:
+      return describe(header);
+    case FUSE_SETATTR: {
+      const auto change = parse<fuse_setattr_in>(body);
+      if ((~change.valid & (FATTR_SIZE | FATTR_FH)) != 0) return send(header.unique, EPERM);
+      return ask(header, call_on(change.fh, Verb::Truncate, 0, change.size),
+                 [=, this](const FileAnswer&) { describe(header); });
+    }
+    case FUSE_GETLK:  // one that the kernel kept here would exclude nobody
+    case FUSE_SETLK:
+    case FUSE_SETLKW:
+      return send(header.unique, ENOLCK);
+    case FUSE_IOCTL:
+      return send(header.unique, ENOTTY);
+    default:
+      return send(header.unique, ENOSYS);
+  }
+}
+
+void RemoteFiles::open(const fuse_in_header& header, int flags) {
+  const auto opened = [=, this](uint64_t handle, uint32_t kind) {
+    descriptors_[header.nodeid].push_back(static_cast<int>(handle));
+    answer(header.unique, fuse_open_out{.fh = handle, .open_flags = FOPEN_DIRECT_IO | FOPEN_NOFLUSH | kind});
+  };
+  if (!descriptors_.contains(header.nodeid))
+    return opened(launch_.files.at(header.nodeid - kFirstFile).descriptors.at(0) | kInherited, FOPEN_STREAM);
+  // The stand-in has rights that the worker may have given up.
+  if (header.uid != launch_.rights.uid) return send(header.unique, EACCES);
+  ask(header, {.verb = Verb::Open, .descriptor = any_descriptor(header.nodeid), .flags = flags & ~O_DIRECT},
+      [=](const FileAnswer& got) { opened(got.result, 0); });
+}
+
+void RemoteFiles::write(const fuse_in_header& header, std::span<const std::byte> body) {
+  const auto piece = parse<fuse_write_in>(body);
+  const auto thread = static_cast<pid_t>(header.pid);
+  OpenWrite& whole = writes_[header.nodeid];
+  const uint64_t size = whole.left == 0 && piece.size < kPagesInPiece ? piece.size : size_of_write(thread);
+  const bool is_first = whole.left < piece.size || whole.thread != thread || whole.size != size;
+  if (is_first) whole = {thread, size, std::max<uint64_t>(size, piece.size)};
+  FileCall call = call_on(piece.fh, Verb::Write, piece.offset, whole.left);
+  call.flags = static_cast<int32_t>(piece.flags);
+  call.is_first = is_first;
+  call.bytes.assign(reinterpret_cast<const char*>(&body[sizeof piece]), piece.size);
+  whole.left -= piece.size;
+  origin_.ask(thread, std::move(call), [=, this](const FileAnswer& got) {
+    if (got.result >= 0) return answer(header.unique, fuse_write_out{static_cast<uint32_t>(got.result)});
+    if (got.result == -EFBIG && launch_.rights.limits[RLIMIT_FSIZE].first != RLIM_INFINITY)
+      syscall(SYS_tkill, thread, SIGXFSZ);
+    send(header.unique, static_cast<int>(-got.result));
+  });
+}
+
+void RemoteFiles::describe(const fuse_in_header& header) {
+  const auto hear = [=, this](const FileAnswer& got) {
+    if (got.bytes.size() != sizeof(struct stat)) return send(header.unique, EIO);
+    const auto real = parse<struct stat>(std::as_bytes(std::span(got.bytes)));
+    fuse_attr status{.ino = header.nodeid, .mode = S_IFREG | (real.st_mode & ACCESSPERMS)};
+    std::tie(status.size, status.blocks, status.blksize, status.nlink, status.uid, status.gid) =
+        std::tie(real.st_size, real.st_blocks, real.st_blksize, real.st_nlink, real.st_uid, real.st_gid);
+    std::tie(status.atime, status.mtime, status.ctime) =
+        std::tie(real.st_atime, real.st_mtime, real.st_ctime);
+    std::tie(status.atimensec, status.mtimensec, status.ctimensec) =
+        std::tie(real.st_atim.tv_nsec, real.st_mtim.tv_nsec, real.st_ctim.tv_nsec);
+    answer(header.unique, fuse_attr_out{.attr = status});
+  };
+  ask(header, {.verb = Verb::Status, .descriptor = any_descriptor(header.nodeid)}, hear);
+}
+
+int RemoteFiles::any_descriptor(uint64_t node) const {
+  const auto found = descriptors_.find(node);
+  return found == descriptors_.end() || found->second.empty() ? -1 : found->second.front();
+}
+
+void RemoteFiles::ask(const fuse_in_header& header, FileCall call, OriginCalls::Done done) {
+  origin_.ask(static_cast<pid_t>(header.pid), std::move(call),
+              [this, request = header.unique, done = std::move(done)](const FileAnswer& got) {
+                if (got.result < 0) return send(request, static_cast<int>(-got.result));
+                done ? done(got) : send(request, 0);
+              });
+}
+
+// The stand-in is its user's process, and may say anything.
+void RemoteFiles::send(uint64_t request, int error, std::span<const std::byte> body) {
+  if (!fuse::send(device(), request, std::clamp(error, 0, EHWPOISON), body))
+    fuse::send(device(), request, EIO);
+}
+
+}  // namespace keyspan::spread

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <linux/fuse.h>
+
+#include <span>
+
+#include "cli/spread/origin_calls.h"
+#include "os/fd.h"
+#include "tracer/guest.h"
+
+namespace keyspan::spread {
+
+// A FUSE file system of the runner's, with one file for each regular file that may be forwarded. It keeps
+// nothing: a call returns once the stand-in has made it on the real file.
+//
+// The kernel tells a FUSE server of no seek. So an inherited file is a stream, whose offset is the real
+// file's, and HeldCalls serves lseek. One that is opened again, as /dev/stdout, has its own offset as usual.
+class RemoteFiles {
+ public:
+  RemoteFiles(const Launch& launch, OriginCalls& origin);
+
+  // For the worker, whose first open of each gives the inherited file.
+  int folder() const { return root_.get(); }
+  static std::string name_of(uint32_t stream) { return "keyspan-" + std::to_string(stream); }
+
+  tracer::Guest::File identity_of(uint32_t stream) const;
+
+  // Call serve() when it is readable.
+  int device() const { return device_.get(); }
+  void serve();
+
+  // Fails every call, from now on.
+  void disconnect() { device_ = {}; }
+
+ private:
+  // The kernel splits a large write, and sends the pieces of one at a time for each file.
+  struct OpenWrite {
+    pid_t thread = 0;
+    uint64_t size = 0;
+    uint64_t left = 0;
+  };
+
+  void look_up(uint64_t request, std::string_view name);
+  void serve_file(const fuse_in_header& header, std::span<const std::byte> body);
+  void open(const fuse_in_header& header, int flags);
+  void write(const fuse_in_header& header, std::span<const std::byte> body);
+  void describe(const fuse_in_header& header);
+  int any_descriptor(uint64_t node) const;
+
+  // `done` answers the request, if the call succeeds.
+  void ask(const fuse_in_header& header, FileCall call, OriginCalls::Done done = nullptr);
+  void send(uint64_t request, int error, std::span<const std::byte> body = {});
+
+  template <class Body>
+  void answer(uint64_t request, const Body& body) {
+    send(request, 0, std::as_bytes(std::span(&body, 1)));
+  }
+
+  const Launch& launch_;
+  OriginCalls& origin_;
+  os::Fd device_;
+  os::Fd root_;
+  std::unique_ptr<std::byte[]> buffer_;
+  std::map<uint64_t, std::vector<int>> descriptors_;  // the stand-in's that are open, by node
+  std::map<uint64_t, OpenWrite> writes_;
+};
+
+}  // namespace keyspan::spread
