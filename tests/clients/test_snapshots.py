@@ -158,6 +158,19 @@ def test_an_unlocked_instant_comes_among_nested_locks_that_are_never_idle(site, 
         site.space("remove", name)
 
 
+def test_a_snapshot_has_the_segments_that_are_made_as_it_begins(site, name, folder):
+    job = """$| = 1; $made = semget(1, 1, 01600); print "\n"; for ($n = 1; ; $n = $n % 30000 + 1) {
+        shmwrite(shmget($n, 8, 01600), $n, 0, 8) && semctl($made, 0, 16, $n) or exit; shmctl($last, 0, 0) if $last; $last = shmget($n, 0, 0) }"""
+    check = "$n = semctl(semget(1, 0, 0), 0, 12, 0); $n == 0 or shmread(shmget($n, 0, 0), $got, 0, 8); print $got - $n"
+    with site.start(name, 0, ["perl", "-e", job]) as program:
+        read_line(program.stdout)
+        for turn in range(3):
+            site.space("snapshot", name, folder)
+            site.space("restore", folder, "--as", f"{name}-{turn}", "--renumber")
+            assert site.perl(f"{name}-{turn}", 1, check) == "0"
+        assert program.poll() is None
+
+
 def test_a_copy_beside_the_original_needs_new_ids(site, name, folder):
     site.space("create", name, "--limit", "msgmni=2")
     queue = site.perl(name, 0, f"{MAKE}; msgsnd(msgget(0x5EED, 0), pack('qa*', 1, 'text'), 0)")

@@ -41,10 +41,28 @@ void SpaceCopy::tick() {
                  "for pinned pages");
 }
 
-// Most of what is unsaved is saved before the pause.
+SpaceCopy::Segments SpaceCopy::segments_in(const Statuses& objects) const {
+  Segments found;
+  for (const auto& [home, status] : objects) {
+    for (const SegmentInfo& segment : status.segments) {
+      for (const ShardId shard : pages::shards_of(node_.map().settings, segment.id, {0, pages::page_count(segment)}))
+        found[shard].push_back(segment);
+    }
+  }
+  return found;
+}
+
 void SpaceCopy::begin_attempt() {
   attempt_ = std::make_shared<bool>();
   retry_at_ = kNever;
+  ask_objects(ObjectStep::Survey, {}, [this](const Statuses& objects) {
+    for (const auto& [shard, segments] : segments_in(objects)) page_shards_.insert(shard);
+    flush();
+  });
+}
+
+// Most of what is unsaved is saved before the pause.
+void SpaceCopy::flush() {
   ask_pages(PageStep::Flush, {}, [this](const Answers&) {
     begin_pause();
     options_.unlocked ? bar_locks({}) : hold();
@@ -74,13 +92,18 @@ void SpaceCopy::hold() {
 
 void SpaceCopy::take_pages(const Statuses& objects) {
   Outcome outcome;
-  std::vector<SegmentInfo> segments;
   for (const auto& [shard, status] : objects) {
     if (status.is_forbidden) return fail("it has objects that you may not read, so only root can save it");
     if (options_.unlocked && !status.holders.empty()) holder_ = status.holders.front();
     if (!status.was_held || holder_) return retry();
-    std::ranges::copy(status.segments, std::back_inserter(segments));
     if (status.pieces != 0) outcome.shares.push_back({shard, status.pieces});
+  }
+  const Segments segments = segments_in(objects);
+  if (!std::ranges::all_of(segments, [this](const auto& each) { return page_shards_.contains(each.first); })) {
+    end_attempt();  // the job is making segments, so the next attempt holds every shard
+    const Settings& settings = node_.map().settings;
+    for (ShardId shard = settings.object_shards; shard < settings.shard_count(); ++shard) page_shards_.insert(shard);
+    return begin_attempt();
   }
   retry_at_ = kNever;  // this step ends the holds by itself
   ask_pages(options_.keeps_still ? PageStep::Keep : PageStep::Take, segments,
@@ -138,16 +161,12 @@ void SpaceCopy::ask_objects(ObjectStep step, std::vector<int32_t> holders,
   node_.caller()->ask(sysv::Copy{0, id_, step, who_, std::move(holders), options_.scope}, std::nullopt, hear);
 }
 
-void SpaceCopy::ask_pages(PageStep step, const std::vector<SegmentInfo>& segments,
+void SpaceCopy::ask_pages(PageStep step, Segments segments,
                           std::function<void(const Answers&)> next) {
-  const Settings& settings = node_.map().settings;
+  if (page_shards_.empty()) return next ? next({}) : void();
   std::map<ShardId, pages::SnapshotOrder> orders;
-  for (ShardId shard = settings.object_shards; shard < settings.shard_count(); ++shard)
-    orders[shard] = {.step = step, .id = id_, .account = account_of(0, who_.space)};
-  for (const SegmentInfo& segment : segments) {
-    for (const ShardId shard : pages::shards_of(settings, segment.id, {0, pages::page_count(segment)}))
-      orders.at(shard).segments.push_back(segment);
-  }
+  for (const ShardId shard : page_shards_)
+    orders[shard] = {.step = step, .id = id_, .account = account_of(0, who_.space), .segments = std::move(segments[shard])};
   node_.cache().order(std::move(orders), [this, attempt = std::weak_ptr(attempt_),
                                           next = std::move(next)](const pages::Report& report) {
     if (attempt.expired()) return;

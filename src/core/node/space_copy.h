@@ -50,8 +50,12 @@ class SpaceCopy {
  private:
   using Statuses = std::map<ShardId, sysv::CopyStatus>;
   using Answers = std::map<ShardId, pages::SnapshotAnswer>;
+  using Segments = std::map<ShardId, std::vector<SegmentInfo>>;  // by each page shard that they reach
+
+  Segments segments_in(const Statuses& objects) const;
 
   void begin_attempt();
+  void flush();
   void bar_locks(std::vector<int32_t> holders);
   void hold();
   void take_pages(const Statuses& objects);
@@ -64,7 +68,7 @@ class SpaceCopy {
   // Neither calls `next` once the attempt has ended.
   void ask_objects(sysv::Copy::Step step, std::vector<int32_t> holders,
                    std::function<void(const Statuses&)> next);
-  void ask_pages(pages::SnapshotOrder::Step step, const std::vector<SegmentInfo>& segments,
+  void ask_pages(pages::SnapshotOrder::Step step, Segments segments,
                  std::function<void(const Answers&)> next);
 
   Node& node_;
@@ -75,6 +79,7 @@ class SpaceCopy {
   const Time give_up_at_;
   std::function<void(absl::StatusOr<Outcome>)> done_;
   std::shared_ptr<bool> attempt_;
+  std::set<ShardId> page_shards_;  // that take part
   Duration longest_hold_;
   Time retry_at_ = kNever;
   std::optional<Time> paused_at_;

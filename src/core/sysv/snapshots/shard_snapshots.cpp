@@ -13,6 +13,8 @@ snapshot::Identity identity_of(const Header& header) {
   return {header.key, header.id, header.uid, header.gid, header.cuid, header.cgid, header.mode, header.ctime};
 }
 
+bool outlives_its_processes(const Segment& segment) { return (segment.header.mode & SHM_DEST) == 0; }
+
 // As if every process had been killed, one after the other.
 snapshot::Set after_undo(const SemaphoreSet& set) {
   const Semaphores& semaphores = set.semaphores();
@@ -93,17 +95,16 @@ std::vector<Call> ShardSnapshots::release() {
 CopyStatus ShardSnapshots::run(const Origin& from, const Copy& order, const StepContext& context) {
   if (order.step == Copy::Step::Evict) {
     // One that keeps its space still never grows, and its end would let the job run on unsaved.
-    drop_copies([&](SnapshotId id, const SpaceCopy& copy) {
-      return copy.step != Copy::Step::Keep && footprint_of(id, copy) != 0;
-    });
+    drop_copies([](const SpaceCopy& copy) { return copy.step != Copy::Step::Keep && !copy.pieces.empty(); });
     return {};
   }
+  if (order.step == Copy::Step::Survey) return {.segments = segments_of(order)};
   const SpaceCopy& last = copies_[order.id];
   CopyStatus status{.was_held = last.step == Copy::Step::Hold};
   // One that was not yet waiting here may have given its lock back, and must not take the next.
   std::vector<int32_t> nesting;
   std::ranges::set_intersection(order.holders, last.waiting, std::back_inserter(nesting));
-  drop_copies([&](SnapshotId id, const SpaceCopy&) { return id == order.id; });
+  drop_copy(order.id);
   if (order.step == Copy::Step::End || context.suspects.contains(from)) return {};
   SpaceCopy& copy = copies_[order.id] = {from, order.who.space, order.step, std::move(nesting)};
   for (const Call& call : held_) {
@@ -113,16 +114,27 @@ CopyStatus ShardSnapshots::run(const Origin& from, const Copy& order, const Step
   status.holders.assign(holders.begin(), holders.end());
   if (!status.was_held) return status;
   const std::vector<snapshot::Record> records = records_of(order, status);
+  status.segments = segments_of(order);
   copy.pieces = in_pieces(records);
+  for (const Bytes& piece : copy.pieces) piece_bytes_ += std::ssize(piece);
   for (const snapshot::Record& record : records) {
     if (const auto* queue = std::get_if<snapshot::Queue>(&record)) {
       const size_t bytes = contents_.queues.find_object(queue->identity.id)->begin_copy(order.id);
       copy.queues.insert(copy.queues.end(), bytes / kPieceBytes + 1, queue->identity.id);
+      if (bytes != 0 && order.step != Copy::Step::Keep) growing_.emplace(order.id, queue->identity.id);
     }
   }
-  std::ranges::sort(copy.queues);
   status.pieces = copy.pieces.size() + copy.queues.size();
   return status;
+}
+
+std::vector<SegmentInfo> ShardSnapshots::segments_of(const Copy& order) const {
+  std::vector<SegmentInfo> found;
+  contents_.segments.visit(order.who.space, [&](const Segment& segment) {
+    if (order.scope != Copy::Scope::Cluster && outlives_its_processes(segment))
+      found.push_back(std::get<SegmentStatus>(segment.status().detail).info);
+  });
+  return found;
 }
 
 std::vector<snapshot::Record> ShardSnapshots::records_of(const Copy& order, CopyStatus& status) const {
@@ -145,10 +157,9 @@ std::vector<snapshot::Record> ShardSnapshots::records_of(const Copy& order, Copy
     records.emplace_back(without_messages(queue));
   });
   contents_.segments.visit(who.space, [&](const Segment& segment) {
-    if ((segment.header.mode & SHM_DEST) != 0) return;  // it would go with its last process
+    if (!outlives_its_processes(segment)) return;
     check(segment.header);
     const auto own = std::get<SegmentStatus>(segment.status().detail);
-    status.segments.push_back(own.info);
     records.emplace_back(snapshot::Segment{identity_of(segment.header), own.info.id, own.info.size,
                                            (own.info.id & kLazySegment) != 0, own.cpid, own.lpid, own.atime,
                                            own.dtime});
@@ -182,30 +193,28 @@ MessageQueue& ShardSnapshots::queue_of(SnapshotId copy, int32_t id) {
 }
 
 int64_t ShardSnapshots::footprint() {
-  int64_t bytes = 0;
-  for (const auto& [id, copy] : copies_) bytes += footprint_of(id, copy);
+  int64_t bytes = piece_bytes_;
+  for (const auto& [id, queue] : growing_) bytes += queue_of(id, queue).footprint_of_copy(id);
+  for (const MessageQueue& queue : removed_) bytes += queue.footprint();
   return bytes;
 }
 
-int64_t ShardSnapshots::footprint_of(SnapshotId id, const SpaceCopy& copy) {
-  int64_t bytes = 0;
-  for (const Bytes& piece : copy.pieces) bytes += std::ssize(piece);
-  for (auto at = copy.queues.begin(); at != copy.queues.end();
-       at = std::ranges::upper_bound(copy.queues, *at))
-    bytes += queue_of(id, *at).footprint_of_copy(id);
-  for (const MessageQueue& queue : removed_) bytes += queue.has_copy(id) ? queue.footprint() : 0;
-  return bytes;
-}
-
-void ShardSnapshots::drop_copies(absl::FunctionRef<bool(SnapshotId, const SpaceCopy&)> is_over) {
-  std::erase_if(copies_, [&](const auto& each) {
-    const auto& [id, copy] = each;
-    if (!is_over(id, copy)) return false;
-    for (const int32_t queue : std::set(copy.queues.begin(), copy.queues.end()))
-      queue_of(id, queue).end_copy(id);
-    return true;
-  });
+void ShardSnapshots::drop_copy(SnapshotId id) {
+  const auto dropped = copies_.extract(id);
+  if (!dropped) return;
+  const SpaceCopy& copy = dropped.mapped();
+  for (const Bytes& piece : copy.pieces) piece_bytes_ -= std::ssize(piece);
+  for (const int32_t queue : std::set(copy.queues.begin(), copy.queues.end())) {
+    queue_of(id, queue).end_copy(id);
+    growing_.erase({id, queue});
+  }
   removed_.remove_if(std::not_fn(&MessageQueue::has_copies));
+}
+
+void ShardSnapshots::drop_copies(absl::FunctionRef<bool(const SpaceCopy&)> is_over) {
+  for (auto at = copies_.begin(); at != copies_.end();) {
+    if (const auto& [id, copy] = *at++; is_over(copy)) drop_copy(id);
+  }
 }
 
 void ShardSnapshots::set_standing(const Origin& node, Standing standing) {
@@ -214,7 +223,7 @@ void ShardSnapshots::set_standing(const Origin& node, Standing standing) {
     if (copy.taker == node && copy.step != Copy::Step::Keep) copy.step = Copy::Step::End;
   }
   if (standing != Standing::Expelled) return;
-  drop_copies([&](SnapshotId, const SpaceCopy& copy) { return copy.taker == node; });
+  drop_copies([&](const SpaceCopy& copy) { return copy.taker == node; });
   std::erase_if(held_, [&](const Call& call) { return call.from == node; });
 }
 
@@ -236,7 +245,7 @@ bool ShardSnapshots::configure(const SpaceConfig& config, const StepContext& con
 void ShardSnapshots::close(const SpaceRange& spaces) {
   restores_.erase(restores_.lower_bound(spaces.first), restores_.upper_bound(spaces.last));
   // The sweep's removals pass a hold.
-  drop_copies([&](SnapshotId, const SpaceCopy& copy) { return spaces.contains(copy.space); });
+  drop_copies([&](const SpaceCopy& copy) { return spaces.contains(copy.space); });
 }
 
 template <class Object>

@@ -50,9 +50,9 @@ class ShardSnapshots {
   void close(const SpaceRange& spaces);
 
   // Ends each step.
-  void charge(Step& step) { step.settle(kSnapshots, charged_, copies_.empty() ? 0 : footprint()); }
+  void charge(Step& step) { step.settle(kSnapshots, charged_, piece_bytes_ == 0 ? 0 : footprint()); }
 
-  KS_FIELDS(copies_, restores_, held_, removed_, charged_)
+  KS_FIELDS(copies_, restores_, held_, removed_, piece_bytes_, growing_, charged_)
 
  private:
   struct SpaceCopy {
@@ -75,11 +75,12 @@ class ShardSnapshots {
   };
 
   bool must_wait(const Call& call) const;
+  std::vector<SegmentInfo> segments_of(const Copy& order) const;
   std::vector<snapshot::Record> records_of(const Copy& order, CopyStatus& status) const;
   MessageQueue& queue_of(SnapshotId copy, int32_t id);
   int64_t footprint();
-  int64_t footprint_of(SnapshotId id, const SpaceCopy& copy);
-  void drop_copies(absl::FunctionRef<bool(SnapshotId, const SpaceCopy&)> is_over);
+  void drop_copy(SnapshotId id);
+  void drop_copies(absl::FunctionRef<bool(const SpaceCopy&)> is_over);
 
   template <class Object>
   Done adopt_object(ObjectTable<Object>& table, Object object, const snapshot::Identity& identity,
@@ -90,6 +91,8 @@ class ShardSnapshots {
   std::map<KeySpaceId, Restore> restores_;
   std::vector<Call> held_;
   std::list<MessageQueue> removed_;
+  int64_t piece_bytes_ = 0;
+  absl::btree_set<std::pair<SnapshotId, int32_t>> growing_;  // queues that may set messages aside for a copy
   int64_t charged_ = 0;
 };
 

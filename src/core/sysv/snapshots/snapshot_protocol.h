@@ -11,6 +11,7 @@ namespace keyspan::sysv {
 // Answered with Done: the shard, with an encoded CopyStatus, or -EIDRM.
 struct Copy {
   enum class Step : uint8_t {
+    Survey,    // only lists the segments
     BarLocks,  // holds the semops with SEM_UNDO of all but `holders`
     Hold,      // holds every call of the space's programs
     Take,      // copies the space, and lets the calls go on
