@@ -1,6 +1,7 @@
 # A spread worker's output came late, torn or not at all
 
-A model tester found or took up these faults in [spreading](../decisions/spreading-workers.md), before its first release. The tests are in `spread.streams`, but for the last.
+A model tester found or took up these faults in [spreading](../decisions/spreading-workers.md), before its first release. The tests are in `spread.streams`, but for the keyring's.
+The packet pipes under "Records were torn" have been deleted; [the last part](#making-each-call-on-the-real-file) says what replaced them.
 
 ## A call overtook the output
 A worker wrote a result to a forwarded file and then called `semop`. Its master found the file short. If the master then killed the worker's group, 95,200 of 300,000 bytes never came.
@@ -28,3 +29,38 @@ A job that root started with `>> log`, and that then changed its user, was not s
 
 ## A worker had its agent's keyring
 An ordinary user's worker could read a key in the session keyring of whoever had started the agent. Each guest now gets a new one. The test is in `spread.placing`.
+
+## Making each call on the real file
+Four faults remained: a file or segment could announce output that had not arrived, a `poll` took input, a write of over 512 KB was split, and a file was a pipe.
+The last also changed answers: gfortran buffers a file but not a pipe, so a log with both standard streams came out in another order. One rule ends them: a call returns only after the stand-in has made it.
+
+| Way to catch the call | Verdict |
+|---|---|
+| FUSE for everything | Not built. A FUSE file cannot be a FIFO, so gfortran would buffer its answers to a master. Nor can a server have an interrupted call restarted. |
+| The seccomp filter, for every descriptor | Not built. Every read of a data file would visit the tracer. |
+| FUSE, with seeks inferred from the offsets of writes | Not built. A seek to the offset that the local kernel already has is invisible, and a header would land in the wrong place. |
+| **FUSE for regular files; the filter, by descriptor number, for pipes and `lseek`** | Chosen. |
+
+- **Large writes.** The kernel splits them. The runner reads the whole size from `/proc/TID/syscall`, and the stand-in collects the pieces for one call.
+- **Pipes.** The runner copies a held write from the worker's memory, and answers after a round trip. A write that must wait for its reader goes on into the local pipe, where signals work as usual.
+- **EINTR.** A handler can end a wait in the filter, and stdio would then drop its buffer. Only a tracer can restart the call, so a process is traced from its first handler without `SA_RESTART`. That costs it remote execution, which we did not measure.
+- **Polls.** We had rejected `tee`, since two readers could get the same bytes. With reads held that is no longer so: the copy only wakes the poller, and is removed before its read.
+- **Kills.** Nothing can kill a thread whose FUSE request has been read. The runner looks for a pending SIGKILL, and ends all requests once the stand-in is dead.
+
+A filter sees only a descriptor's number, and cannot be changed later. So a pipe at a copied number keeps the older, weaker rules, and `lseek` there fails. Input that is taken and left unread now fails the worker.
+
+One worker, on three cores of a machine at a load of 100 to 220, one run each:
+
+| Writes | Before | Now | `--fast-pipes` |
+|---|---|---|---|
+| 20,000 of 40 bytes to a file | 0.15 s | 9.4 s | |
+| 10,000 of 4 KB to a file | 0.33 s | 5.5 s | |
+| 40 of 1 MB to a file | 0.32 s | 0.40 s | |
+| 20,000 of 40 bytes to a pipe | 0.10 s | 6.7 s | 0.14 s |
+| 10,000 of 4 KB to a pipe | 0.57 s | 5.4 s | 0.67 s |
+
+That is 0.3 to 0.55 ms for each call, which wakes eight or nine processes in turn. A connection from the runner straight to the stand-in would save four of those.
+
+## A group's signal had no sender
+The guest's group has no id inside the node, so the agent's relay cannot name it. The runner now starts a relay of its own and puts it in the group. The agent lends it the sender's pid, so that two relays never need that at once.
+A sender that runs on the same node has the pid itself, and its signal still shows 0.

@@ -12,7 +12,7 @@ Only the last option was built.
 | markers, as Chandy and Lamport do | There would be no pause. But programs also talk through pipes and sockets, which carry no marker, so the cut could be of no instant. |
 | **hold the space at its shards** | Chosen. A held call or write is only a slow one, which every program must bear already. The holds are replicated, so they survive a failover. |
 
-There are five rounds to all shards, of which the last four are the pause:
+A survey finds the page shards that the space's segments reach. Five rounds follow, of which the last four are the pause:
 
 1. The page shards recall the write rights that are out, without holding new ones. So most unsaved data is saved before the pause.
 2. They recall again and grant no more. Each copies its extents when its rights are back.
@@ -71,7 +71,6 @@ A second run, after the fix to `--unlocked`, shared its cores with another clust
 With the page shards' hold taken out, that scenario failed 11 of 20 seeds. With the object shards' hold taken out it failed none, because its workers soon stop at a page. Only unit tests check that hold, so the scenario still needs a worker that makes only calls.
 
 ## What is left
-- Messages that a queue sets aside for a copy are not charged to anyone.
 - A restore reads through one node. Nodes could read their parts as they write them.
 - The pause includes saving what the job wrote since round 1, so it grows with a lazy job's rate of writing.
 - A page's lost state is not saved, so one lost page fails the snapshot.

@@ -39,7 +39,7 @@ Each guest has its own cgroup, which the runner kills when the stand-in has gone
 
 ## Files
 - **Output** goes through a pipe of one page, so each piece ends where a write did, and the stand-in writes each piece whole. That keeps `PIPE_BUF`, and a log that all workers share keeps its one offset.
-  Regular files have since got [larger pieces, and calls wait for output](../bugs/spread-output.md).
+  Since then, [calls on files wait for the stand-in](../bugs/spread-output.md).
 - **Input that others share must not be read ahead.** Every worker inherits its master's terminal, and many keep the reading end of their own result pipe. We first had the pipe send SIGIO as its reader goes to sleep, as we remembered Linux doing.
   The test hung on Linux 7.3, and we did not look for the cause. The runner now reads `/proc/TID/syscall`, after 1 ms at first and then up to every 128 ms.
 - **A shared offset cannot be carried.** Copying it is silently wrong for workers that write in turn, and writing it back at the end helps only those that never overlap. So such a worker stays.
@@ -49,6 +49,13 @@ Each guest has its own cgroup, which the runner kills when the stand-in has gone
 The origin's agent reads them from the kernel, since any process can connect to its socket. A guest descends from an agent, so it would shed any confinement of its caller's. The agent therefore compares the caller with itself:
 root, mounts, user and network namespaces, `no_new_privs`, the number of seccomp filters, capabilities and the security label. Limits come from `/proc/PID/limits`, which needs no capability.
 Other local clusters' `/dev/shm` mounts come and go, and made some of the benchmark's workers stay, so those are left out.
+
+The first version missed three ways to confine a caller: cgroups, processor affinity, and a mount that it had removed.
+
+- Copying a cgroup's limits would give each worker the whole job's allowance, and cannot copy a BPF filter of devices. So a limit keeps the worker at home, unless the job has a cgroup on the other node.
+  Slurm makes one for adopted processes, the `extern` step. We took its layout from memory of Slurm's, and tested only against an imitation under cgroup v1's memory controller. If the path is absent, the worker stays.
+- systemd gives every user a `pids.max`, which would have kept every worker at home. So only one under a tenth of the machine's tasks counts.
+- Processors are carried by number, and only if the caller has fewer than its agent.
 
 With `spread = "slurm"`, the host looks for the worker's key space in the notes that Slurm's prolog leaves. That asks no Slurm daemon, and only the job's owner can enter that space.
 
@@ -75,9 +82,7 @@ Earthworm's `startstop` ran `tankplayer` and `sniffwave` on two other nodes, wit
 They also passed with 18 busy loops on their 3 cores. A killed runner or warden, a stopped agent and a shutdown were each tried once, and have no test: the workers looked killed, and a surviving parent saw their undo.
 
 ## What is left
-- **Exact shared offsets and input.** The guest's filter would report `read`, `write`, `lseek` and `poll` on those descriptors, and the stand-in would make each call on the real file. Output would then also arrive before `write` returns,
-  and `--loose-files` could go. The tracer would have to follow `dup`. A FUSE file cannot do it, since the kernel keeps such a file's offset to itself.
-- **The job's cgroup.** The prolog could note the job's cgroup on each machine, and the runner join it before it enters the node. Slurm's limits, accounting and clean-up would then cover guests.
+- **Shared offsets of other files than standard output.** [Forwarded files](../bugs/spread-output.md) could carry them, but lack `pread`, `mmap` and locks, so such workers still stay.
 - **A terminal.** The runner would make a pseudo-terminal, and copy modes and size.
 - **Later changes.** A guest's `setpgid`, `setsid` and `setuid` could be repeated by its stand-in, and `/proc/PID` be mirrored from the host.
 - **Root's own Landlock rules, and secure bits that have not yet taken effect,** are not seen by the comparison. Other users need `no_new_privs` for Landlock, which is.

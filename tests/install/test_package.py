@@ -423,6 +423,8 @@ def test_a_job_goes_on_with_fewer_nodes_after_a_saving_shutdown(guest):
 
     guest.sh("systemctl start keyspan")
     guest.start_peers(2, 3)
+    eventually(lambda: "may still hold objects (peer4)" in guest.sh("keyspan status", check=False).stdout)
+    guest.sh("keyspan recover force-council")
     guest.await_rest(3)
     guest.sh("keyspan space restore /srv/saved")
     assert guest.sh(f"keyspan run --run-dir /run/peer2 --space survey -- {survey} work", user=True).stdout == image

@@ -45,7 +45,8 @@ SpaceCopy::Segments SpaceCopy::segments_in(const Statuses& objects) const {
   Segments found;
   for (const auto& [home, status] : objects) {
     for (const SegmentInfo& segment : status.segments) {
-      for (const ShardId shard : pages::shards_of(node_.map().settings, segment.id, {0, pages::page_count(segment)}))
+      for (const ShardId shard :
+           pages::shards_of(node_.map().settings, segment.id, {0, pages::page_count(segment)}))
         found[shard].push_back(segment);
     }
   }
@@ -99,10 +100,12 @@ void SpaceCopy::take_pages(const Statuses& objects) {
     if (status.pieces != 0) outcome.shares.push_back({shard, status.pieces});
   }
   const Segments segments = segments_in(objects);
-  if (!std::ranges::all_of(segments, [this](const auto& each) { return page_shards_.contains(each.first); })) {
+  if (!std::ranges::all_of(segments,
+                           [this](const auto& each) { return page_shards_.contains(each.first); })) {
     end_attempt();  // the job is making segments, so the next attempt holds every shard
     const Settings& settings = node_.map().settings;
-    for (ShardId shard = settings.object_shards; shard < settings.shard_count(); ++shard) page_shards_.insert(shard);
+    for (ShardId shard = settings.object_shards; shard < settings.shard_count(); ++shard)
+      page_shards_.insert(shard);
     return begin_attempt();
   }
   retry_at_ = kNever;  // this step ends the holds by itself
@@ -161,12 +164,14 @@ void SpaceCopy::ask_objects(ObjectStep step, std::vector<int32_t> holders,
   node_.caller()->ask(sysv::Copy{0, id_, step, who_, std::move(holders), options_.scope}, std::nullopt, hear);
 }
 
-void SpaceCopy::ask_pages(PageStep step, Segments segments,
-                          std::function<void(const Answers&)> next) {
+void SpaceCopy::ask_pages(PageStep step, Segments segments, std::function<void(const Answers&)> next) {
   if (page_shards_.empty()) return next ? next({}) : void();
   std::map<ShardId, pages::SnapshotOrder> orders;
   for (const ShardId shard : page_shards_)
-    orders[shard] = {.step = step, .id = id_, .account = account_of(0, who_.space), .segments = std::move(segments[shard])};
+    orders[shard] = {.step = step,
+                     .id = id_,
+                     .account = account_of(0, who_.space),
+                     .segments = std::move(segments[shard])};
   node_.cache().order(std::move(orders), [this, attempt = std::weak_ptr(attempt_),
                                           next = std::move(next)](const pages::Report& report) {
     if (attempt.expired()) return;
