@@ -119,6 +119,9 @@ def test_a_full_cluster_refuses_only_its_hog_and_has_room_to_repair(small):
     filled = fill_from_every_node(small)
     assert {verdict for _, verdict in filled} == {"SIGBUS"}
     assert sum(pages for pages, _ in filled) > 600 * PAGES_PER_MB
+    # The hogs gave back the rights that they had taken ahead. A small segment has none to give back.
+    keys = iter(range(1000, 9000))
+    eventually(lambda: run(small, 0, HOG, "fill", next(keys), PAGES_PER_MB, 1)[1] != "ok", what="a refusal")
     assert "Memory is short" in small.keyspan("status").stdout
     assert_others_work(small)
 
