@@ -63,14 +63,19 @@ static void* take(void* unused) {
 }
 
 _Noreturn static int pester(pid_t pid) {
-  for (announce_holding();; usleep(20)) kill(pid, SIGWINCH);
+  announce_holding();
+  OK(SEMOP(set, {2, -1}));
+  for (;; usleep(20)) kill(pid, SIGWINCH);
 }
 
 CASE(interference, ignored_signals_disturb_no_thread) {
-  set = new_set(2);
+  set = new_set(3);
   Task pest = await_holding(SPAWN(1, pester(getppid())));
   ON(1) {
     pthread_t sleeper = start(take);
+    // The signals begin only now: pthread_create blocks them, and Linux does not drop a blocked signal.
+    OK(SEMOP(set, {2, 1}));
+    OK(SEMOP(set, {2, 0}));
     for (int i = 0; i < 5000; i++) OK(SEMOP(set, {1, 1}));
     OK(SEMOP(set, {0, 1}));
     EQ(pthread_join(sleeper, NULL), 0);
