@@ -41,5 +41,5 @@ keyspan_test(sim.replay CORES 2 COMMAND keyspan-sim --seeds 1..20 --jobs 2 --twi
 keyspan_test(sim.scale CORES 1 COMMAND keyspan-sim --nodes 20)
 keyspan_test(sim.crowd CORES 1 COMMAND keyspan-sim --nodes 300 --packet-us 200 --council)
 keyspan_test(sim.cold_crowd CORES 1 COMMAND keyspan-sim --nodes 500 --packet-us 200 --cold-ms 3000 --start-s 10 --council)
-keyspan_test(sim.job CORES 1 COMMAND keyspan-sim --nodes 70 --packet-us 50 --rest-s 12 --job race,attach,zero-barrier,gate-barrier,reader-crash)
+keyspan_test(sim.job CORES 1 COMMAND keyspan-sim --nodes 70 --packet-us 50 --rest-s 12 --job race,attach,attach-stat,zero-barrier,gate-barrier,reader-crash)
 keyspan_test(sim.planted_bugs_fit CORES 1 COMMAND ${PROJECT_SOURCE_DIR}/tools/planted_bugs.py --dry-run)

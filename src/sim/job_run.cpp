@@ -5,6 +5,7 @@
 #include "sim/calls.h"
 #include "sim/faults.h"
 #include "sim/fleet.h"
+#include "sysv/address.h"
 
 namespace keyspan::sim {
 namespace {
@@ -14,6 +15,7 @@ using sysv::Kind;
 
 constexpr Duration kRoundTrip = 2ms;
 constexpr Duration kPatience = 600s;
+constexpr size_t kMostBytesPerProcess = 300;
 constexpr int kSets = 2000;
 constexpr int kQueues = 300;
 constexpr int kRounds = 50;  // a home takes over half a second to call in aggregators
@@ -26,6 +28,9 @@ Blueprint blueprint_for(const Fleet& fleet) {
   weather.keeps_order = true;
   return blueprint;
 }
+
+// As an agent does.
+sysv::Request attach_and_confirm(int32_t id) { return sysv::Attach{.id = id, .may_fail = true}; }
 
 void print_time(std::string_view what, Duration time) {
   fmt::print("  {}: {:.1f} ms, {:.1f} round trips\n", what, 1000 * seconds(time),
@@ -78,12 +83,27 @@ class Job {
     const int32_t id = create(Kind::Segment, uint64_t{4} << 30);
     run_one([&](Process& process) { return store(process, id, 'a'); });
     const auto attach_it = [&](Process& process, int) -> Task {
-      const sysv::Result attached = co_await process.call(attach(id));
+      const sysv::Result attached = co_await process.call(attach_and_confirm(id));
       sim_.require(attached.value >= 0, "job: shmat gave {}", attached.value);
     };
     print_time("all attach", run_all(attach_it));
     print_time("as many more attach and read a page",
                run_all([&](Process& process, int) { return load(process, id, 'a'); }));
+  }
+
+  // As libraries do, to learn the segment's size.
+  void attach_and_stat() {
+    const int32_t id = create(Kind::Segment, uint64_t{4} << 30);
+    uint64_t attached = 0;
+    print_time("all attach and ask its size", run_all([&](Process& process, int) -> Task {
+                 co_await process.sleep(sim_.random().between(0ns, 20ms));
+                 co_await process.call(attach_and_confirm(id));
+                 const uint64_t least = ++attached;
+                 if (least == kProcessesPerNode * cluster_.living().size()) expect_small_home(id, least);
+                 const sysv::Result status = co_await process.call(control(Kind::Segment, id, IPC_STAT));
+                 sim_.require(status.value == 0 && attachments_of(status) >= least,
+                              "job: shm_nattch is too low");
+               }));
   }
 
   void time_barrier(Barrier barrier) {
@@ -112,7 +132,7 @@ class Job {
     run_one([&](Process& process) { return store(process, id, 'a'); });
     run_all([&](Process& process, int) { return load(process, id, 'a'); });
     run_one([&](Process& process) -> Task {
-      const sysv::Result attached = co_await process.call(attach(id));
+      const sysv::Result attached = co_await process.call(attach_and_confirm(id));
       const Duration calm = sim_.random().between(1s, 2s);
       sim_.after(calm, [&] { faults_.crash(is_leader ? cluster_.leader() : cluster_.living().back()); });
       co_await process.sleep(calm);
@@ -163,6 +183,16 @@ class Job {
     return static_cast<int32_t>(made.value);
   }
 
+  // A home that kept something for each pair of a call and a node would need gigabytes for a large job.
+  void expect_small_home(int32_t id, size_t processes) {
+    const ShardId shard = sysv::shard_of_id(cluster_.map().settings, id);
+    const Placement& placement = cluster_.map().shards[shard];
+    const int head = cluster_.audit().agent(placement.chain.front()).machine();
+    const Machine* home = cluster_.agent(head)->node().copy_of(shard, placement.epoch);
+    const size_t each = home != nullptr ? home->snapshot().size() / processes : 0;
+    sim_.require(each <= kMostBytesPerProcess, "job: a home keeps {} bytes for each process", each);
+  }
+
   Task perform(Process& process, int32_t set, std::vector<Ops> semops) {
     for (const Ops& ops : semops) {
       const sysv::Result result = co_await process.call(operate(set, ops));
@@ -171,7 +201,7 @@ class Job {
   }
 
   Task store(Process& process, int32_t id, char value) {
-    const sysv::Result attached = co_await process.call(attach(id));
+    const sysv::Result attached = co_await process.call(attach_and_confirm(id));
     co_await store(process, attached.segment, value);
   }
 
@@ -182,7 +212,7 @@ class Job {
   }
 
   Task load(Process& process, int32_t id, char expected) {
-    const sysv::Result attached = co_await process.call(attach(id));
+    const sysv::Result attached = co_await process.call(attach_and_confirm(id));
     const char* page = co_await process.touch(attached.segment, 0, Access::Read);
     sim_.require(page != nullptr && *page == expected, "job: a page was lost or stale");
   }
@@ -216,6 +246,7 @@ const std::map<std::string, void (*)(Job&)> kSteps{
     {"race", [](Job& job) { job.race(); }},
     {"storm", [](Job& job) { job.storm(); }},
     {"attach", [](Job& job) { job.attach_and_read(); }},
+    {"attach-stat", [](Job& job) { job.attach_and_stat(); }},
     {"zero-barrier", [](Job& job) { job.time_barrier(wait_for_zero); }},
     {"gate-barrier", [](Job& job) { job.time_barrier(counter_and_gate); }},
     {"reader-crash", [](Job& job) { job.crash_reader(false); }},

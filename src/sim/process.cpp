@@ -59,7 +59,7 @@ void Process::begin_call(sysv::Request request, Interruption interruption) {
   programs_.notice_deaths();
   if (!alive()) return;
   const auto* attach = std::get_if<sysv::Attach>(&request);
-  attaching_ = attach != nullptr ? std::optional(attach->id) : std::nullopt;
+  attaching_ = attach != nullptr ? std::optional(*attach) : std::nullopt;
   interrupted_ = false;
   const Time alarm = interruption.error == EINTR ? Time() : kNever;  // as from timer_create
   call_ = programs_.caller().call(subject_, std::move(request), *this, alarm);
@@ -81,7 +81,10 @@ void Process::on_result(sysv::CallId call, sysv::Result result) {
   held_up_since_ = kEndOfTime;
   if (attaching_ && result.value >= 0) {
     programs_.map(result.segment);
-    attachments_.emplace_back(*attaching_, result.segment);
+    attachments_.emplace_back(attaching_->id, result.segment);
+    if (attaching_->may_fail)
+      programs_.tell_agent(
+          [this, call, id = attaching_->id] { programs_.caller().confirm_attach(id, call); });
     if (!alive()) on_death_noticed();
   }
   step(0ns, [this, result = std::move(result)] {

@@ -111,7 +111,7 @@ class Process final : sysv::Waiter {
 
   sysv::CallId call_ = 0;
   bool interrupted_ = false;
-  std::optional<int32_t> attaching_;
+  std::optional<sysv::Attach> attaching_;
   Pending<sysv::Result>::Done on_return_;
 
   std::vector<std::pair<int32_t, SegmentInfo>> attachments_;

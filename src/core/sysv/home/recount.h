@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <list>
 
@@ -12,6 +13,7 @@ namespace keyspan::sysv {
 // shows a segment's count of mappings waits here, until the nodes that map it have counted again.
 //
 // A node has one question open at a time for each key space, and all that arrives meanwhile shares the next.
+// Calls for one segment's status share a round too, so a crowd of them costs little more than one.
 //
 // A call that a change has overtaken waits for another round, as often as that takes. It then bars later
 // attaches, unless a node is suspected. A fork is counted at once, but its answer is barred, which keeps its
@@ -70,12 +72,23 @@ class Recount {
   };
 
   struct Wait {
-    Held held;
+    std::vector<Held> held;  // never empty
     Round round;
 
     KS_FIELDS(held, round)
   };
 
+  // Every node that maps the segment has counted since then.
+  struct Counted {
+    uint64_t segment = 0;
+    Ticket since = 0;
+  };
+
+  bool hold_stat(const Segment& segment, Call& call, const StepContext& context);
+  bool hold(Call& call, Round round, const StepContext& context);
+  void bar(Call call, const Round& barrier);
+  bool drop(absl::FunctionRef<bool(const Held&)> is_over);  // true if any was
+  bool have_all_counted(const Segment& segment, Ticket since);
   Round round_for(const Segment& segment, const Call& call, const StepContext& context) const;
   bool has_counted(const Origin& origin, const Round& round) const;
   bool is_excused(const Origin& origin, const Round& round, const StepContext& context) const;
@@ -86,6 +99,7 @@ class Recount {
   Ticket clock_ = 0;
   absl::btree_map<Sharer, Progress> progress_;
   std::list<Wait> waits_;
+  std::optional<Counted> last_counted_;  // only a cache
 };
 
 }  // namespace keyspan::sysv

@@ -101,6 +101,37 @@ TEST_F(Recounts, AnAttachPassesACallThatForksKeepOvertaking) {
   EXPECT_EQ(attacher.value(), 0);
 }
 
+TEST_F(Recounts, ACallThatSharesARoundTakesNoCountFromBeforeItCame) {
+  const int32_t segment = make(c, Kind::Segment, 1);
+  for (const int node : {1, 2}) c.call(node, Attach{segment});
+  c.node(1).silent = true;
+  const Thread& early = c.call(0, control(Kind::Segment, segment, IPC_STAT));
+  c.node(2).silent = true;
+  const Thread& late = c.call(3, control(Kind::Segment, segment, IPC_STAT));
+  c.node(1).silent = false;
+  c.settle();
+  EXPECT_EQ(early.value(), 0);
+  EXPECT_EQ(late.value(), kBlocked);
+  c.node(2).silent = false;
+  c.settle();
+  EXPECT_EQ(late.value(), 0);
+}
+
+TEST_F(Recounts, ASharedRoundOutlivesTheCallsThatBeganIt) {
+  const int32_t segment = make(c, Kind::Segment, 1);
+  c.call(1, Attach{segment});
+  c.node(1).silent = true;
+  Thread& first = c.call(0, control(Kind::Segment, segment, IPC_STAT));
+  c.call(2, control(Kind::Segment, segment, IPC_STAT));
+  const Thread& last = c.call(3, control(Kind::Segment, segment, IPC_STAT));
+  c.exit(first);
+  declare(2, Standing::Expelled);
+  EXPECT_EQ(last.value(), kBlocked);
+  c.node(1).silent = false;
+  c.settle();
+  EXPECT_EQ(last.value(), 0);
+}
+
 TEST_F(Recounts, AnAttachAsksNobody) {
   const int32_t segment = make(c, Kind::Segment, 1);
   const size_t before = c.notices_sent;
