@@ -19,6 +19,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [One memory budget for each agent](decisions/memory-budget.md)
 - [Moving a head to its caller](decisions/moving-heads.md)
 - [Putting a page shard's head at its writer](decisions/heads-at-writers.md)
+- [Moving a hot shard off a slow machine](decisions/leaving-slow-machines.md)
 - [Short critical sections, and copies of pinned pages](decisions/short-critical-sections.md)
 
 ### The council
@@ -39,6 +40,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [Funnels: bundling a crowd's packets](decisions/funnels.md)
 - [A thousand nodes on a slow network](decisions/strain.md)
 - [When every node talks to a thousand others](decisions/a-thousand-peers.md)
+- [Meeting peers before a job needs them](decisions/meeting-peers-early.md)
 - [Ten machines that could not reach everyone](decisions/missing-paths.md)
 - [What `doctor` passed, and paths that drop large packets](decisions/doctor-and-narrow-paths.md)
 
