@@ -68,7 +68,12 @@ struct signal_struct {
   struct hlist_head posix_timers;  // in older kernels, a ring
   struct hrtimer real_timer;
 };
+struct list_head {
+  struct list_head* prev;
+};
 struct task_struct {
+  struct list_head children;
+  struct list_head sibling;
   struct signal_struct* signal;
   unsigned flags;
   unsigned long jobctl;
@@ -160,5 +165,17 @@ SEC("raw_tp/none") int translate(void* unused) {
   const struct pid* found = find_pid(find_pid(own, call.thread), call.inner);
   const struct upid* number = number_at(found, BPF_CORE_READ(own, level));
   call.outer = found != NULL && BPF_CORE_READ(found, tasks[0].first) != NULL ? BPF_CORE_READ(number, nr) : 0;
+  return 0;
+}
+
+SEC("raw_tp/none") int find_last_child(void* unused) {
+  const struct task_struct* parent = find_thread(call.thread);
+  const void* link = BPF_CORE_READ(parent, children.prev);
+  call.outer = 0;
+  if (parent == NULL || link == &parent->children) return 0;
+  const struct task_struct* child = link - bpf_core_field_offset(struct task_struct, sibling);
+  const struct pid* own = own_pid();
+  const struct upid* number = number_at(BPF_CORE_READ(child, thread_pid), BPF_CORE_READ(own, level));
+  call.outer = BPF_CORE_READ(number, nr);
   return 0;
 }

@@ -16,6 +16,7 @@ struct Probe {
   bpf::Object object{stamp};
   int read_stamp = object.program("read_stamp");
   int translate = object.program("translate");
+  int find_last_child = object.program("find_last_child");
   StampCall* call = object.map_call<StampCall>();
 };
 
@@ -36,6 +37,12 @@ pid_t find_host_thread(pid_t neighbour, pid_t tid) {
   probe().call->thread = neighbour;
   probe().call->inner = tid;
   bpf::Object::run(probe().translate);
+  return static_cast<pid_t>(probe().call->outer);
+}
+
+pid_t find_last_child(pid_t host_tid) {
+  probe().call->thread = host_tid;
+  bpf::Object::run(probe().find_last_child);
   return static_cast<pid_t>(probe().call->outer);
 }
 

@@ -11,6 +11,10 @@ namespace keyspan::programs {
 // The agent's id for the thread that is `tid` in the pid namespace of the process `neighbour`, or 0.
 pid_t find_host_thread(pid_t neighbour, pid_t tid);
 
+// The thread's newest child, or 0. /proc would list all the others first. If a child is being reaped, the
+// answer may be any number.
+pid_t find_last_child(pid_t host_tid);
+
 // A digest of a thread's identity and of all that its Rights depend on, as the kernel had them at one moment.
 // It is cheap enough to check at every call, which /proc is not. For one thread of the agent.
 class CredentialStamp {

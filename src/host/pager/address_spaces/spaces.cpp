@@ -11,6 +11,7 @@
 #include "os/foreign.h"
 #include "pager/address_spaces/threads.h"
 #include "programs/proc.h"
+#include "programs/stamp.h"
 
 namespace keyspan::pager {
 namespace {
@@ -308,12 +309,12 @@ void Spaces::identify_child(const Owner& parent, uint32_t thread) {
     if (owner(id).process == 0 && owner(id).pid == parent.pid) candidates.push_back(id);
   }
   if (candidates.empty()) return;
-  const std::vector<pid_t> children = programs::proc::children(parent.host_pid, host_thread(thread));
-  if (children.empty()) return;
-  const uint64_t memory = ProcessMappings(children.back()).memory();
-  const auto found = std::ranges::find(
-      candidates, memory, [&](AddressSpaceId id) { return find(id)->userfault().state().memory; });
-  if (found != candidates.end()) identify(*found, children.back());
+  const pid_t forker = host_thread(thread);
+  // A thread in a pid namespace of its own can have any id.
+  const pid_t child = tgkill(parent.host_pid, forker, 0) == 0 ? programs::find_last_child(forker) : 0;
+  const auto found = std::ranges::find(candidates, ProcessMappings(child).memory(),
+                                       [&](AddressSpaceId id) { return find(id)->memory(); });
+  if (found != candidates.end()) identify(*found, child);
 }
 
 void Spaces::ring(AddressSpaceId id, Bell bell, uint32_t thread) {
