@@ -125,6 +125,15 @@ TEST_F(CrowdTest, GreetingsSlowDownWhileNoneIsAnsweredAndEndWhenAllAre) {
   EXPECT_EQ(paths_from_home_.size(), 199);
 }
 
+TEST_F(CrowdTest, PathsThatWereSlowToOpenDoNotSeemLong) {
+  delay_ = 500ms;
+  start(50);
+  run(10s);
+  delay_ = 1ms;
+  run(30s);
+  for (const auto& [id, end] : ends_) EXPECT_EQ(end.links.round_trips().usual(), 2ms) << id;
+}
+
 TEST_F(CrowdTest, OnePageForEachPeerOpensNoConnectionButManyDo) {
   start(100);
   tell_all(Lane::Pages, 4200);

@@ -57,6 +57,11 @@ bool Greeter::visit(NodeId id, const Member& member, Time now) {
     peers_.send_ping({self_, id, kNoNode, Ping::Kind::Question, now});
     return true;
   }
+  // The greeting's round trip included the opening of the path.
+  if (peer->pinged_at == Time()) {
+    peer->pinged_at = now;
+    peers_.send_ping({self_, id, kNoNode, Ping::Kind::Question, now});
+  }
   const bool keeps_open = map_.members.size() > kMostLeftIdle;
   // The first also has both ends work out their key for data packets.
   if (!peer->data_packet_sent_at || (keeps_open && now - *peer->data_packet_sent_at >= kIdle))
