@@ -25,6 +25,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 ### The council
 
 - [Suspecting in 250 ms without loading the leader](decisions/failure-detection.md)
+- [Why a write still waits for a dead reader's lease](decisions/a-dead-readers-copies.md)
 - [Founding and recovering the council](decisions/council-recovery.md)
 - [Founding by a command, and retiring the listed machines](decisions/founding-and-retiring.md)
 - [When a stopped agent may end](decisions/stops-and-shutdown.md)
@@ -41,6 +42,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [A thousand nodes on a slow network](decisions/strain.md)
 - [When every node talks to a thousand others](decisions/a-thousand-peers.md)
 - [Meeting peers before a job needs them](decisions/meeting-peers-early.md)
+- [Answering a crowd through its own nodes](decisions/fanning-out.md)
 - [Ten machines that could not reach everyone](decisions/missing-paths.md)
 - [What `doctor` passed, and paths that drop large packets](decisions/doctor-and-narrow-paths.md)
 
@@ -164,6 +166,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [What the fixes of 0.5.0 cost](measurements/cost-of-0.5.0.md)
 - [What a call costs, and what did not make it cheaper](measurements/cost-of-a-call.md)
 - [Measuring a failover](measurements/failover-times.md)
+- [A job on 1,000 simulated nodes and 400 local ones](measurements/before-1000-machines.md)
 - [The figures of 0.3.0](measurements/figures-of-0.3.0.md)
 - [The figures of 0.4.0](measurements/figures-of-0.4.0.md)
 - [The final check](measurements/final-check.md)
@@ -199,6 +202,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [agent-exits](bugs/agent-exits.md) | Shortages and signals could end the agent |
 | [alarm-jump-loses-message](bugs/alarm-jump-loses-message.md) | A call that an alarm had timed out took a later message or lock |
 | [alternating-tried-locks-silent](bugs/alternating-tried-locks-silent.md) | Two tried file locks that were used in turn earned no message |
+| [attach-and-stat-storm](bugs/attach-and-stat-storm.md) | A large job that attached a segment and asked its size overwhelmed the home |
 | [batch-stop-loses-shards](bugs/batch-stop-loses-shards.md) | Stopping seven of ten machines lost shards, with no fault |
 | [blocked-expels-node](bugs/blocked-expels-node.md) | One `keyspan blocked` got a node expelled |
 | [blocked-hides-own](bugs/blocked-hides-own.md) | `keyspan blocked` hid a user's own sleeping process |

@@ -46,7 +46,7 @@ So above 384 sleepers only the first is. At that size packets set the floor, sin
 | 6,000, 1,000 | 29 | 66 | 37 | 36 | 35 |
 
 The head has not moved in these runs, so the master's floor has 8 hops. Its excess is the ninth hop, and the claims, which the head can read only after it has sent
-its offers. The simulator charges for a packet after it has left, which flatters all four. Waking and claiming through a tree of nodes would lower the floor itself, and was not built.
+its offers. The simulator charges for a packet after it has left, which flatters all four. Waking and claiming through a tree of nodes would lower the floor itself, and [came later](fanning-out.md).
 
 ## On machines
 8 machines, 48 processes, whole rounds back to back, p50 in round trips. A round at zero has three calls by rank 0. Gates are for each rank, so two calls.

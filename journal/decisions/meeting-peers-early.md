@@ -6,7 +6,7 @@ and by seconds when many do so at once. A first call opens four paths in a row: 
 A storm pays that for key after key. On any network, the introductions also triple the packets of a crowd's first call.
 
 ## Design
-Each node goes round the members once in 12 s, beginning after itself. It pings those that it has not met, and then sends each an empty data packet, so that both ends derive their key.
+Each node goes round the members once in 12 s, beginning after itself. It pings those that it has not met, and on the next visit pings them again, to time the open path. It then also sends an empty data packet, so that both ends derive their key.
 
 - It greets nobody until the members have stayed the same for 2 s, since the council needs new paths more.
 - At most 32 greetings are unanswered, so a network that is slow to open paths is asked for fewer.
@@ -14,7 +14,7 @@ Each node goes round the members once in 12 s, beginning after itself. It pings 
 - Up to 16 members nothing changes, and up to 200 an idle node sends nothing once it has met everyone.
 
 ## Results
-Simulated, with round trips of 2 ms and 50 µs a packet, one seed. *Cold* is `--cold-ms 3000`. The middle column is this change alone; the last also fans answers out.
+Simulated, with round trips of 2 ms and 50 µs a packet, one seed. *Cold* is `--cold-ms 3000`. The middle column is this change alone; the last adds [fanning out](fanning-out.md).
 
 | All processes race for one key | Before | Greeted | Now |
 |---|---|---|---|
@@ -32,7 +32,7 @@ A job that starts in the first minute of such a cluster still meets cold paths, 
 | an idle agent among 400, % of a core: its first 14 s | 0.47 | 1.22 |
 | later | 0.48, 0.49 | 0.64, 0.76 |
 
-An idle node among 1,000 sends 42 more packets a second, and receives as many. It had handled 44 in all.
+Those runs lacked the second ping. An idle node among 1,000 sends 42 more packets a second, and receives as many. It had handled 44 in all.
 
 ## Page connections
 Opening them ahead was rejected without a trial: 400 nodes would make 80,000 TLS connections for each lane, and most pairs never use one. Their paths are warm anyway.
