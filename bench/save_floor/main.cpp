@@ -6,6 +6,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <intel-ipsec-mb.h>
 #include <linux/userfaultfd.h>
 #include <netinet/tcp.h>
 #include <semaphore.h>
@@ -18,22 +19,38 @@
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <array>
+#include <span>
 #include <thread>
 #include <vector>
 
 #include "base/check.h"
+#include "transport/fast_gcm.h"
 #include "transport/sockets.h"
-#include "transport/tls_records.h"
 
 namespace keyspan {
 namespace {
 
 using os::must;
-using transport::TlsRecords;
 
 constexpr size_t kExtent = size_t{1} << 20;
 constexpr size_t kPiece = kExtent / 4;
-constexpr size_t kRecord = TlsRecords::kMostText + TlsRecords::kOverhead;
+constexpr size_t kRecord = size_t{16} << 10;
+
+// Does the work of AES-GCM on a piece, straight from one buffer to another. It keeps nothing secret.
+void cipher(bool encrypts, const char* from, char* to) {
+  IMB_MGR* routines = transport::cipher_routines();
+  const std::array<uint8_t, 16> zeros{};
+  std::array<uint8_t, 16> tag{};
+  alignas(64) gcm_key_data key;
+  gcm_context_data state;
+  IMB_AES128_GCM_PRE(routines, zeros.data(), &key);
+  for (size_t at = 0; at < kPiece; at += kRecord) {
+    (encrypts ? routines->gcm128_enc : routines->gcm128_dec)(
+        &key, &state, reinterpret_cast<uint8_t*>(to + at), reinterpret_cast<const uint8_t*>(from + at), kRecord,
+        zeros.data(), zeros.data(), zeros.size(), tag.data(), tag.size());
+  }
+}
 
 class Writer {
  public:
@@ -82,7 +99,7 @@ class Writer {
   }
 
   void send_all(int steps) {
-    std::string sealed;
+    std::string sealed(kPiece, 0);
     for (size_t done = 0; done < steps * size_; done += kPiece) {
       const size_t at = done % size_;
       if (at % kExtent == 0) {
@@ -90,21 +107,17 @@ class Writer {
         set_protection(at, UFFDIO_WRITEPROTECT_MODE_WP);
       }
       KS_CHECK(pread(file_.get(), &first_copy_[at], kPiece, at) == kPiece);
-      sealed.clear();
-      TlsRecords(transport::Secret()).seal({&first_copy_[at], kPiece}, sealed);
+      cipher(true, &first_copy_[at], sealed.data());
       KS_CHECK(send(out_.get(), sealed.data(), sealed.size(), 0) == std::ssize(sealed));
     }
   }
 
   void receive_all(int steps) {
-    std::string sealed(kPiece / TlsRecords::kMostText * kRecord, 0);
-    for (size_t done = 0; done < steps * size_;) {
+    std::string sealed(kPiece, 0);
+    for (size_t done = 0; done < steps * size_; done += kPiece) {
       KS_CHECK(recv(in_.get(), sealed.data(), sealed.size(), MSG_WAITALL) == std::ssize(sealed));
-      TlsRecords records(
-          transport::Secret{});  // new for each piece, so that no change of key shifts the records
-      for (size_t at = 0; at < sealed.size(); at += kRecord, done += TlsRecords::kMostText)
-        KS_CHECK(records.open({&sealed[at], kRecord}, &second_copy_[done % size_]) == TlsRecords::kMostText);
-      if (done % size_ == 0) sem_post(&saved_);
+      cipher(false, sealed.data(), &second_copy_[done % size_]);
+      if ((done + kPiece) % size_ == 0) sem_post(&saved_);
     }
   }
 
@@ -116,7 +129,7 @@ class Writer {
   os::Fd in_;
   char* slab_ = nullptr;
   std::vector<char> first_copy_ = std::vector<char>(size_);
-  std::vector<char> second_copy_ = std::vector<char>(size_ + 1);
+  std::vector<char> second_copy_ = std::vector<char>(size_);
   sem_t written_{};  // megabytes
   sem_t saved_{};    // steps
 };

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <memory>
 #include <span>
 
 #include "transport/cluster_key.h"
-#include "transport/gcm_key.h"
+
+struct gcm_key_data;
 
 namespace keyspan::transport {
 
@@ -24,10 +26,14 @@ class RollingKey {
                           const Tag& tag);
 
  private:
+  struct Erase {
+    void operator()(gcm_key_data* key) const;
+  };
+
   Tag cipher(bool encrypt, uint64_t counter, std::span<const std::byte> context, std::span<char> text);
 
   uint64_t run_ = UINT64_MAX;
-  GcmKey key_;
+  std::unique_ptr<gcm_key_data, Erase> key_;
   ClusterKey secret_;
 };
 
