@@ -173,6 +173,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [Hunting unlisted differences](measurements/hunting-unlisted-differences.md)
 - [What it costs to move a page](measurements/moving-a-page.md)
 - [What a save costs](measurements/cost-of-a-save.md)
+- [A model of 16 GB on 8 nodes](measurements/a-large-model.md)
 - [The open storm](measurements/open-storm.md)
 - [Page bandwidth on one machine](measurements/page-bandwidth.md)
 - [he roofline of a call](measurements/roofline-of-a-call.md)

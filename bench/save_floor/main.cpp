@@ -47,8 +47,8 @@ void cipher(bool encrypts, const char* from, char* to) {
   IMB_AES128_GCM_PRE(routines, zeros.data(), &key);
   for (size_t at = 0; at < kPiece; at += kRecord) {
     (encrypts ? routines->gcm128_enc : routines->gcm128_dec)(
-        &key, &state, reinterpret_cast<uint8_t*>(to + at), reinterpret_cast<const uint8_t*>(from + at), kRecord,
-        zeros.data(), zeros.data(), zeros.size(), tag.data(), tag.size());
+        &key, &state, reinterpret_cast<uint8_t*>(to + at), reinterpret_cast<const uint8_t*>(from + at),
+        kRecord, zeros.data(), zeros.data(), zeros.size(), tag.data(), tag.size());
   }
 }
 

@@ -71,6 +71,20 @@ The rules were not otherwise timed apart.
 - A process with a writable shared mapping of its own, as MPI ranks have, is never silent.
 - `pipeline` takes 6.4 to 9.6 times the kernel's time. It still sends 12 times the bytes that it must. Its buffers share pages and its stages make calls, so a release waits for its neighbours' checksums or saves. That wait was not measured apart from the visits to its rings.
 
+## Sweeps beside releases
+At a barrier each rank makes two or three releases while its neighbours still sweep. Traces of the stencils showed three kinds of waste. [The times](../measurements/cost-of-a-save.md#a-second-round) moved less than the counts, which are from the Fortran stencil on four busy cores.
+
+| Waste | Change | Count |
+|---|---|---|
+| A fault came at each extent's start, so the extent before went in two messages: all but a margin of 16 pages, and later the margin. That was also less than a plane of the 3D stencil, which goes back to its edges. | A fault opens 48 proven pages of the next extent too, and whole extents are saved. | 8,400 returns became 6,200, with the next two rows |
+| A release took checksums of the extent that a neighbour was in, and then took the half that it had not reached. | If that neighbour usually passes its open pages within 4 ms, the release waits for its next fault or release, or three times as long as usual. It then saves them all. | 890 rounds of checksums became 540 |
+| Sweeps were restarted for a silence that their own saves ended at once. Each restart dropped pages, which were fetched again. | A process whose waits are few for the pages that it sweeps is not restarted. | 44,000 dropped pages became 2,000 |
+
+A program that fills a buffer by `read` and `memcpy` has a proof for one piece at a time, and waited at each for the reader to discard its copy. If its last two sweeps had one length, the next one's first fault now recalls the copies of all that length.
+PSRDADA's three later misses in each buffer fell from 1.9 ms to 0.7. Having readers drop large runs by themselves was not built: a model that is read for long between updates would be fetched twice.
+
+Two mistakes were found afterwards. The wait for a pass also applied to threads that got their pages one by one, and held up releases in `horizon`. And the search for private copies assumed that a run lies in one extent, so it missed the 48 pages: `test_a_private_copy_hides_no_write_of_a_run_that_crosses_extents`.
+
 ## Lent memory
 Private memory that was earlier lent to a pipe with `vmsplice`, or to a zero-copy send, can pass word on without a system call. A child that told its parent so had 64 of its 512 pages saved by the parent's release.
 The shim already sees these calls. It now makes one page of shared memory at the first, which the check for isolation finds, so the process is never silent, and all 512 are saved. Giving the pipe a copy, as for a segment's page, would change what Linux shows its reader.

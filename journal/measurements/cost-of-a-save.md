@@ -45,12 +45,61 @@ Sending a page takes 1.2 µs on one thread. Keeping OpenSSL's buffers, or the co
 A streamed sweep saves each extent in two parts, so head and tail both copied it after every rewrite: 9% of the writer's loop. A shard now remembers which
 pages came together. The wall time did not change in those pairs, and was worse in three earlier ones under a rising load.
 
-## What stops 2 GB/s
-It was not reached, and the last changes were not timed on quiet cores. This is calculated from the figures above.
-- A page costs its own program 1.6 µs, for the fault that follows lifted protection. So one rank cannot pass about 1.8 GB/s.
-- The writer's loop needs about 1 µs to protect a page, open it and count its references.
-- One worker at a time serves both directions of a connection. While all of 4 nodes write, workers take nearly 10 µs a page, mostly on three connections.
-  That allows about 1.5 GB/s. A connection for each direction is the next thing to try again, now that the loop no longer hides it.
+## A second round
+On 32 idle cores, with 4 nodes of 6 ranks and seed 89. The lead had been that one worker serves both directions of a connection. **That was wrong.** These are seconds at a quarter of the length, in two runs. The kernel takes 0.36 and 0.33.
+
+| Each alone | Fortran stencil | 3D stencil | Verdict |
+|---|---|---|---|
+| no change | 5.30, 5.38 | 2.61, 2.55 | |
+| a connection for each direction, and 8 workers | 5.58, 5.71 | 2.57, 2.55 | dropped |
+| that, and workers for all bulk | 5.51, 5.79 | 2.55, 2.61 | dropped |
+| those, and workers poll for 300 µs | 4.93, 5.32 | 2.32, 2.31 | the polling is kept |
+| 4 threads that copy pages out, not 2 | 5.56, 5.50 | 2.52, 2.61 | dropped |
+| no limit on the bytes in flight | 5.59, 5.37 | 2.60, 2.72 | dropped |
+| no mapping on workers | 5.44, 5.51 | 2.59, 2.55 | dropped |
+| a sweep is saved in whole extents | 5.44, 5.53 | 2.28, 2.40 | kept |
+| no checksums of a sweep's pages | 5.37, 5.57 | 2.52, 2.51 | [a release lets it pass](../decisions/sparing-neighbours.md#sweeps-beside-releases) instead |
+| no restarts for a silence | 5.49, 5.56 | 2.44, 2.61 | kept for sweeps only: `pipeline` lost 8 to 20% |
+
+The loops were awake for 84% of the Fortran run. In a profile on busy cores, page tables and reference counts were 15% of a loop's time, checksums 10% and deciphering 5%. The rest was spread thinly over what each message and fault costs.
+
+A later build had all that was kept, and cheaper proofs too. Each column changes one thing in it. These are medians of three, with the range.
+
+| Seconds | Kernel | All | With OpenSSL's records | Workers never poll | More connections and threads | A fault opens 3 MB |
+|---|---|---|---|---|---|---|
+| Fortran stencil, length 0.25 | 0.34 | 4.60 (4.27-4.77) | 5.08 (4.90-5.26) | 4.75 (4.60-4.80) | 4.92 (4.57-4.94) | 4.51 (4.47-4.73) |
+| the same with one node's ranks | | 2.68 (2.63-2.75) | 2.92 (2.90-3.33) | | 2.54 (2.42-3.04) | 2.62 (2.47-3.07) |
+| 3D stencil, 0.5 | 0.70 | 3.88 (3.71-4.00) | 4.45 (4.34-4.55) | | | 4.11 (3.90-4.22) |
+| the same with one node's ranks | | 2.70 (2.61-2.77) | 3.11 (2.77-3.38) | | 2.74 (2.73-2.81) | |
+| 2D stencil, 0.4 | 0.80 | 4.65 (4.41-4.69) | 5.13 (4.85-5.31) | | | |
+| `slab`, 0.08 | | 2.27 (2.24-2.28) | 2.53 (2.49-2.56) | 2.54 (2.28-2.66) | | 2.30 (2.22-2.37) |
+| `pipeline`, 0.2 | 0.33 | 2.20 (2.14-2.34) | | 2.29 (2.22-2.29) | | |
+
+With lazy segments, those stencils took about 3.3, 1.8 and 2.3 times the kernel's time, and `pipeline` 4.6.
+
+**TLS records of our own** were built properly this time (cdf08e30 and c9f87f19). OpenSSL made the handshake, and 130 lines did the records of TLS 1.3, with changes of key, straight from and to the pages. They were tested against plain OpenSSL, and fuzzed.
+They gained 9 to 15% above, 19% in a first fill, 5% in a first read, and lost 3% in a rewrite. We had set 15% as the price of keeping such code, and only two rows of nine reach it, so **it is removed, and the product is the column with OpenSSL's records**.
+It had also refused a server's session tickets, which only a test of `keyspan doctor` showed.
+
+## The floor
+`save-floor` has only the work that no strict save can avoid: opening, the writer's faults, protecting, one copy, the cipher and TCP. Each writer has two threads of its own, and there is no agent. These are from the same runs.
+
+| Writers | Floor, GB/s in all | Its µs of processor time a page | Keyspan, GB/s in all | Its agents' µs, with polling |
+|---|---|---|---|---|
+| 1 of 16 MB | 0.75-0.77 | 9.5-9.6 | 1.06 (`slab`) | 11 |
+| 6 of 3 MB | 2.5-2.9 | 10-12 | 1.0 (Fortran, one node) | 13 |
+| 24 of 3 MB | 6.0-6.1 | 15 | 2.4 (Fortran) | 17 |
+| 24 of 11 MB | 6.6-6.9 | 14-15 | 2.7 (3D) | 19 |
+
+The floor's time includes its writers'. For one writer it is no floor, since Keyspan copies and ciphers on separate threads.
+
+- **7 µs a page is out of this guest's reach,** and so is 2 GB/s from each of four nodes that share it: the bare work gives 1.5 to 1.7.
+- **One node could reach 2 GB/s, and gets half of that.** More workers change nothing, so the limit is the writer's one loop, or the waits for it. That is the next bottleneck.
+- Pages cross 1.00 times in `slab`, 1.07 in the Fortran stencil, and 1.13 to 1.16 in the others, whose short runs include the time before their heads move.
+- At the floor's rates, the saves alone take 5.9 times the kernel's step in the Fortran stencil, 2.5 in the 3D one and 2.5 to 2.8 in the 2D one. The computing needs the same cores, which adds up to 1. So the 3D stencil's goal of 3.5 is about its floor, and the others' goals of 10 and 6 are misses with room left.
+
+**`pipeline` is not bound by bytes.** Each gather takes each of four locks twice, so a hold had 3 ms where the goal allows 1. A trace gave 0.3 ms from the lock's answer to the next fault, 0.4 to stop the thread, 0.45 for its visit to the ring, and 0.3 until its unlock arrived.
+Those 1.5 ms alone are 3.6 times the kernel's time. Two calls in five also waited about 2 ms for saves.
 
 Sending a small save to the whole chain at once would save a hop for writers that do not head their shard. It was not built: a repeated `Return` would
 have to be harmless, for one hop in twelve.
