@@ -137,6 +137,7 @@ std::optional<FlowGraph::Effects> effects_of(const FlowGraph& graph, int loop) {
 }  // namespace
 
 int FlowGraph::node_of(const Op* op) const {
+  if (op != nullptr && op->graph == this) return op->node;
   const auto found = numbers.find(op);
   return found == numbers.end() ? kNone : found->second;
 }

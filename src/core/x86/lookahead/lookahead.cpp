@@ -16,6 +16,8 @@ constexpr uint64_t kStepsWorthKeeping = 2000;
 constexpr unsigned kMostWidenings = 6;
 constexpr uint64_t kStepsToAnUpdate = 300;  // most of which pay for the view
 constexpr uint64_t kStepsForAPage = 500;
+constexpr uint64_t kStepsForARead = 100;  // of a page: most are held, or would come with a scan
+constexpr int64_t kGoodProfit = 4 * kStepsForAMiss;
 
 // It holds again whenever its inputs, but for the ignored ones, are the same.
 struct KeptProof {
@@ -57,7 +59,9 @@ std::optional<Ignored> changes_since(const KeptProof& kept, View& view, const Th
 int64_t profit_of(const Proof& proof) {
   uint64_t worth = 0;
   for (const Span span : proof.writes) worth += (span.end - span.start) / kPageSize * kStepsForAMiss;
-  return static_cast<int64_t>(worth - proof.useful);
+  uint64_t reads = 0;
+  for (const Span span : proof.reads) reads += (span.end - span.start) / kPageSize;
+  return static_cast<int64_t>(worth + reads * kStepsForARead - proof.useful);
 }
 
 // A process of which only some code is known. All else counts as a segment, so no load gives a value.
@@ -91,6 +95,8 @@ struct LookAhead::Parts {
   CodeCache code;
   absl::flat_hash_map<std::tuple<uint64_t, uint64_t, Haste>, KeptProof> kept;  // by rip and page
 
+  int widenings_left = 2 * kMostWidenings;  // that may fail; each use of a kept proof pays for more
+
   KeptProof run(Process& process, const ThreadStart& start, const Ignored& ignored, const Effort& effort) {
     if (code.stale || code.ops.size() > kMostOps) code = {};
     View view(process, code);
@@ -116,7 +122,10 @@ Proof LookAhead::prove_once(Process& process, const ThreadStart& start, uint64_t
     changes = changes_since(old->second, view, start);
     old->second.proof.steps = view.cost();
     old->second.proof.wasted = 0;
-    if (changes && changes->empty()) return old->second.proof;
+    if (changes && changes->empty()) {
+      parts_->widenings_left = std::min<int>(parts_->widenings_left + 2, kMostKeptProofs * kMostWidenings);
+      return old->second.proof;
+    }
   }
 
   KeptProof made = parts_->run(process, start, {}, effort);
@@ -128,7 +137,7 @@ Proof LookAhead::prove_once(Process& process, const ThreadStart& start, uint64_t
     return proof;
   if (changes && proof.writes == old->second.proof.writes) {
     const KeptProof& last = old->second;
-    if (last.widenings == kMostWidenings) return proof;
+    if (last.widenings == kMostWidenings || parts_->widenings_left == 0) return proof;
     changes->registers |= last.ignored.registers;
     changes->vectors |= last.ignored.vectors;
     changes->flags |= last.ignored.flags;
@@ -137,6 +146,8 @@ Proof LookAhead::prove_once(Process& process, const ThreadStart& start, uint64_t
     if (wider.proof.steps >= kStepsWorthKeeping && wider.proof.writes == proof.writes &&
         wider.proof.reads == proof.reads)
       made = std::move(wider);
+    else
+      --parts_->widenings_left;
     made.widenings = last.widenings + 1;
   }
   if (process.was_refused()) return {};
@@ -148,12 +159,16 @@ Proof LookAhead::prove_once(Process& process, const ThreadStart& start, uint64_t
 
 Proof LookAhead::prove(Process& process, const ThreadStart& start, uint64_t address, const Effort& effort) {
   Proof best = prove_once(process, start, address, effort);
-  if (!effort.tries_hastes || (best.stop == Stop::SystemCall && best.useful + best.wasted < kStepsForAMiss))
+  const auto is_whole = [&] { return best.stop == Stop::SystemCall; };
+  if (!effort.tries_hastes ||
+      (is_whole() && best.haste == Haste::None && best.useful + best.wasted < kStepsForAMiss))
     return best;
   uint64_t others = 0;
-  for (Effort next = effort; const Haste haste : {Haste::None, Haste::Reading, Haste::Private}) {
+  for (Effort next = effort; const Haste haste : {Haste::Reading, Haste::Private, Haste::None}) {
     if (haste == effort.haste) continue;
     next.haste = haste;
+    if (is_whole() && profit_of(best) > kGoodProfit)
+      next.budget = std::min(effort.budget, 2 * best.steps + kStepsForAMiss);
     Proof proof = prove_once(process, start, address, next);
     if (profit_of(proof) > profit_of(best)) std::swap(proof, best);
     others += proof.steps;

@@ -11,6 +11,7 @@ namespace keyspan::x86::ahead {
 namespace {
 
 constexpr uint64_t kMostLaps = uint64_t{1} << 30;
+constexpr int kDoubtOfAFailure = 8;  // after two in a row, a hint is tried once in so many times
 
 }  // namespace
 
@@ -28,10 +29,12 @@ void Runner::on_lap(State& state, std::vector<std::unique_ptr<Lap>>& laps) {
     const std::unique_ptr<Lap> before = std::move(*last);
     laps.erase(last);
     const uint64_t began = steps_;
-    if (skip_laps(state, *before)) return void(patience_[state.at] = {});
+    if (skip_laps(state, before.get())) return void(patience_[state.at] = {});
     Patience& patience = patience_[state.at];
     patience.next_try = steps_ + (steps_ - began) * std::min(patience.failures++ / 2, 8U);
     if (patience.next_try > steps_) return;
+  } else if (skip_hinted_laps(state)) {
+    return;
   }
   laps.push_back(std::make_unique<Lap>(Lap{copy_of(state), steps_, losses_}));
 }
@@ -93,22 +96,41 @@ Touch Runner::repeated(Touch touch, int d, uint64_t laps, bool solid) {
   return touch;
 }
 
-bool Runner::skip_laps(State& state, const Lap& before) {
+bool Runner::skip_hinted_laps(State& state) {
+  const Place head = state.at;
+  if (!hints_.trials.contains(head)) return false;
+  const bool tries = hints_.doubts[head] <= kDoubtOfAFailure, skipped = tries && skip_laps(state, nullptr);
+  int& doubt = hints_.doubts[head];
+  doubt = skipped ? 0 : tries ? doubt + kDoubtOfAFailure : doubt - 1;
+  return skipped;
+}
+
+bool Runner::skip_laps(State& state, const Lap* before) {
   const int d = depth_++;
-  const uint64_t lap_steps = steps_ - before.steps, deadline = deadline_;
-  const bool was_lossless = losses_ == before.losses;
+  const uint64_t lap_steps =
+      before != nullptr ? steps_ - before->steps : hints_.trials.at(state.at).lap_steps;
+  const bool was_lossless =
+      before != nullptr ? losses_ == before->losses : hints_.trials.at(state.at).lossless;
+  const uint64_t deadline = deadline_;
   std::vector<Touch> writes, reads, smears;
   uint64_t laps = 0;
   State start = copy_of(state);
   {
     Aside aside(*this);
     start.flags.from = Flags::Nothing;
-    pair_up(start, before.state, [&](Value& value, const Value& old) {
+    const auto guess = [&](Value& value, const Value& old) {
       if (value.now == old.now || value.unknown() || value.width != old.width || value.step != old.step)
         return;
       value.step[d] = static_cast<int64_t>(value.now - old.now);
       value = tamed(placed(value));
-    });
+    };
+    before != nullptr ? pair_up(start, before->state, guess) : follow(hints_.trials.at(state.at), start, d);
+    const auto count_moving = [&] {
+      int count = 0;
+      pair_up(start, start, [&](Value& value, const Value&) { count += value.step[d] != 0; });
+      return count;
+    };
+    const int hinted = before != nullptr ? 0 : count_moving();
     for (int tries = 0; laps == 0 && tries < 6; ++tries) {
       aside.discard();
       const uint64_t forgotten = forgotten_, began = steps_;
@@ -119,7 +141,10 @@ bool Runner::skip_laps(State& state, const Lap& before) {
         break;
       const uint64_t cost = steps_ - began;
       if (was_lossless && losses_ != aside.losses) break;
-      if (!confirm(start, end, d)) continue;
+      if (!confirm(start, end, d)) {
+        if (before == nullptr && count_moving() < hinted) break;
+        continue;
+      }
       laps = kMostLaps;
       for (const Limit& limit : std::span(limits_).subspan(aside.limits)) {
         const int64_t step = limit.step[d];
@@ -156,6 +181,10 @@ bool Runner::skip_laps(State& state, const Lap& before) {
   if (--depth_ == 0) loads_.clear();
   if (laps == kMostLaps) stop(Stop::Endless);
   if (laps == 0 || laps == kMostLaps) return false;
+  if (before != nullptr && !scouting_) {
+    Hint& hint = hints_.trials[state.at] = hint_between(before->state, start, d);
+    hint.lap_steps = lap_steps, hint.lossless = was_lossless;
+  }
   for (const Touch& touch : writes) writes_.add(repeated(touch, d, laps, false), 16);
   for (const Touch& touch : reads) reads_.add(repeated(touch, d, laps, false), 32);
   for (const Touch& smear : smears) {

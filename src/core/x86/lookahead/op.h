@@ -53,6 +53,7 @@ struct Op {
 
   CodePage* page = nullptr;
   FlowGraph* graph = nullptr;  // of its function, once that has been needed
+  int node = -1;               // there
   bool is_head = false;        // of a loop there
   Op* next = nullptr;
   Op* taken = nullptr;

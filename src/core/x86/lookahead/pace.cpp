@@ -17,6 +17,8 @@ constexpr unsigned kFailuresOfAReader = 6;  // for one proof that finds no write
 constexpr size_t kMostSites = 4096;
 constexpr unsigned kMostPlacesAtOneRip = 8;
 
+constexpr uint64_t kWasteToTrim = 3;  // times the useful steps
+
 // What exploring may waste for each miss. It halves each time, this often.
 constexpr uint64_t kFirstWaste = 2000;
 constexpr unsigned kMostHalvings = 5;
@@ -48,7 +50,7 @@ std::optional<Pace::Plan> Pace::on_miss(uint64_t rip, uint64_t stack, uint64_t a
   explores_ = site.until_exploring == 0;
   Plan plan{
       {.budget = site.budget, .haste = site.haste, .tries_hastes = explores_ && site.until_trying == 0}};
-  if (!explores_) plan.effort.useful = std::ranges::max(site.useful);
+  if (!explores_) plan.effort.useful = site.useful;
   plan.brief =
       !plan.effort.tries_hastes && (explores_ ? site.cost_to_explore : site.usual_cost) < kBriefSteps;
   return plan;
@@ -58,14 +60,14 @@ void Pace::on_proof(const Proof& proof, uint64_t saved) {
   Site& site = sites_[planned_];
   site.usual_cost = proof.steps;
   if (explores_) {
-    site.useful = {proof.useful, site.useful[0]};
+    site.useful = std::max(proof.useful, site.useful - site.useful / 4);
     site.cost_to_explore = proof.steps;
     ++site.explorations;
     site.haste = proof.haste;
     if (site.until_trying == 0)
       site.until_trying = (1 + proof.rejected / std::max(proof.useful, kFirstWaste))
                           << std::min(site.tries++, kMostTries);
-    if (proof.wasted > proof.useful) {
+    if (proof.wasted > kWasteToTrim * site.useful) {
       site.usual_cost -= proof.wasted;
       site.until_exploring = (proof.wasted << std::min(site.explorations - 1, kMostHalvings)) / kFirstWaste;
     }

@@ -38,10 +38,10 @@ class Pace {
 
     uint64_t until_exploring = 0;  // misses
     unsigned explorations = 0;
-    std::array<uint64_t, 2> useful{};  // in the last two of them
+    uint64_t useful = 0;  // about the most, lately
     uint64_t usual_cost = 0, cost_to_explore = 0;
 
-    Haste haste = Haste::None;
+    Haste haste = Haste::Reading;
     uint64_t until_trying = 0;  // the others, in misses
     unsigned tries = 0;
   };

@@ -14,6 +14,7 @@ constexpr uint64_t kGrowthOfANest = 5;
 
 constexpr uint64_t kStepsToSpare = 150;
 
+constexpr size_t kMostHints = 1024;
 constexpr uint64_t kRedZone = 128;
 
 }  // namespace
@@ -21,6 +22,7 @@ constexpr uint64_t kRedZone = 128;
 Proof Runner::prove(const ThreadStart& start, const Ignored& ignored) {
   if ((start.flags & kDirectionFlag) != 0) return {};
   fs_base_ = start.fs_base;
+  if (effort_.tries_hastes || hints_.trials.size() + hints_.summaries.size() > kMostHints) hints_ = {};
   program_ = start.program;
   changing_ = {start.rseq};
   if (effort_.useful) go_well_past(*effort_.useful);
@@ -66,7 +68,7 @@ bool Runner::run(State& state, absl::FunctionRef<bool(const State&)> done) {
   for (;;) {
     const Flow flow = step(state);
     if (flow == Flow::Stop || done(state)) return low_part_.arg = {}, flow != Flow::Stop;
-    if (!begins_lap(*state.at.op, flow)) continue;
+    if ((flow != Flow::Back && !state.at.op->is_head) || !begins_lap(*state.at.op, flow)) continue;
     while (state.at.op->is_head && skip_quiet_loop(state)) {
       if (failed_ || done(state)) return !failed_;
     }

@@ -158,7 +158,14 @@ class Runner {
   // Forgets what a lap that ended as `end` does not bear out. Returns whether it bore out everything.
   bool confirm(State& start, const State& end, int d);
   static Touch repeated(Touch touch, int d, uint64_t laps, bool solid);
-  bool skip_laps(State& state, const Lap& before);
+  bool skip_hinted_laps(State& state);
+
+  // It guesses how values move from the lap `before`, or without one, from the loop's hint.
+  bool skip_laps(State& state, const Lap* before);
+
+  // hints.cpp. `d` is the depth of a trial, or kDepths for a summary.
+  Hint hint_between(const State& entry, const State& steady, int d);
+  void follow(const Hint& hint, State& state, int d);
 
   // summaries.cpp
   FlowGraph* graph_from(uint64_t entry);
@@ -179,6 +186,7 @@ class Runner {
     Haste haste;  // unless it is None, the summary fails at a store that this does not allow
     bool met_store = false;
     int calls = 0;
+    std::vector<std::pair<Place, Hint>> hints{};
   };
 
   struct Fork {
@@ -189,6 +197,7 @@ class Runner {
   View& view_;
   const Effort effort_;
   const uint64_t reward_;
+  Hints& hints_ = view_.hints(effort_.haste);
   uint64_t fs_base_ = 0;
   Region stack_;
   Span program_;

@@ -48,7 +48,8 @@ FlowGraph* Runner::graph_around(Op& op) {
   for (int node = 0; node < std::ssize(graph->nodes); ++node) {
     const auto& [other, next, loop, ways_in] = graph->nodes[node];
     if (other->graph == nullptr)
-      other->graph = graph, other->is_head = loop != kNone && graph->loops[loop].head == node;
+      other->graph = graph, other->node = node,
+      other->is_head = loop != kNone && graph->loops[loop].head == node;
   }
   op.is_head |= graph->node_of(&op) == kNone;
   return op.graph = graph;
@@ -95,6 +96,7 @@ bool Runner::flood(FlowGraph& graph, int loop, const State& start, std::vector<S
   const int calls = start.calls;
   absl::node_hash_map<int, State> before;
   absl::btree_set<int> pending;
+  std::vector<State> entries;  // to loops that have no hint
   const auto arrive = [&](const State& state) {
     const int node = state.calls == calls ? graph.node_of(state.at.op) : kNone;
     if (!graph.holds(loop, node)) {
@@ -103,6 +105,12 @@ bool Runner::flood(FlowGraph& graph, int loop, const State& start, std::vector<S
     }
     const auto [known, added] = before.try_emplace(node, state);
     steps_ += 4;
+    if (const int inner = graph.nodes[node].loop;
+        added && inner != kNone && graph.loops[inner].head == node) {
+      const auto hint = hints_.summaries.find(state.at);
+      hint != hints_.summaries.end() ? follow(hint->second, known->second, kDepths)
+                                     : entries.push_back(state);
+    }
     if (added || widen(known->second, state)) pending.insert(node);
   };
 
@@ -130,6 +138,9 @@ bool Runner::flood(FlowGraph& graph, int loop, const State& start, std::vector<S
     low_part_.arg = {};
     arrive(state);
   }
+  for (const State& entry : entries)
+    summary_->hints.emplace_back(entry.at,
+                                 hint_between(entry, before.at(graph.node_of(entry.at.op)), kDepths));
   return !failed_ && !before.empty() && !exits.empty();
 }
 
@@ -163,6 +174,8 @@ bool Runner::summarize(State& state, FlowGraph& graph, int loop, Haste haste) {
   if (done || steps_ > deadline) beyond_summary_.erase(name);
   deadline_ = deadline;
   if (!done) return aside.discard(), false;
+  if (asides_ == 1 && haste != Haste::None)
+    hints_.summaries.insert(summary.hints.begin(), summary.hints.end());
   state = std::move(exits[0]);
   return true;
 }

@@ -9,7 +9,7 @@
 #include <string>
 
 #include "x86/lookahead/flow_graph.h"
-#include "x86/lookahead/state.h"
+#include "x86/lookahead/hints.h"
 
 namespace keyspan::x86::ahead {
 
@@ -38,6 +38,7 @@ struct CodeCache {
   Frames frames;
   absl::node_hash_map<uint64_t, FlowGraph> graphs;  // by their entries
   LoopSet storing_loops;                            // that make stores which the haste does not allow
+  std::array<Hints, 3> hints;                       // for each haste
   uint64_t proofs = 0;
   uint64_t marks = 0;
   bool stale = false;
@@ -76,6 +77,7 @@ class View {
   bool is_current(const Op& op) { return op.page->checked == code_.proofs || check(*op.page); }
 
   LoopSet& storing_loops() { return code_.storing_loops; }
+  Hints& hints(Haste haste) { return code_.hints[static_cast<size_t>(haste)]; }
   Frames& frames() { return code_.frames; }
   absl::node_hash_map<uint64_t, FlowGraph>& graphs() { return code_.graphs; }
 
