@@ -11,6 +11,19 @@ TEST(Fills, NeedNoProofAfterTheirGuessedRightsHaveGoneBack) {
   EXPECT_FALSE(cluster.nodes[0].cache.wants_proof({segment, 4, Access::Write, 1}));
 }
 
+TEST(Proofs, LeaveOutALastPageThatTheNextSlabStartsOn) {
+  TestCluster cluster(2);
+  const SegmentId segment = cluster.add_segment(64);
+  for (const bool is_shared : {false, true}) {
+    cluster.nodes[0].memory.bound_to_write = {10, 20};
+    cluster.store(0, segment, 10, 1);
+    EXPECT_EQ(cluster.nodes[0].cache.right(segment, 28), Access::Write);
+    EXPECT_EQ(cluster.nodes[0].cache.right(segment, 29) != Access::Write, is_shared);
+    cluster.save(0);
+    cluster.store(1, segment, 29, 1);
+  }
+}
+
 TEST(ReadingAround, AnEdgeThatIsReadInNoOrderComesInAFewMisses) {
   TestCluster cluster(2);
   const SegmentId segment = cluster.add_segment(200);
