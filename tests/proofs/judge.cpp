@@ -6,7 +6,6 @@
 
 #include <cpuid.h>
 #include <fcntl.h>
-#include <sys/auxv.h>
 #include <sys/mman.h>
 #include <sys/rseq.h>
 #include <sys/sem.h>
@@ -21,7 +20,6 @@
 #include <cstdio>
 #include <cstring>
 #include <fstream>
-#include <iterator>
 #include <mutex>
 #include <random>
 #include <utility>
@@ -37,18 +35,11 @@ using keyspan::x86::kPageSize;
 
 uint64_t setting(const char* name) { return getenv(name) == nullptr ? 0 : std::stoul(getenv(name)); }
 
-const uint64_t heap_start = [] {
-  constexpr int kField = 47;
-  std::ifstream stat("/proc/self/stat");
-  return std::stoul(*std::next(std::istream_iterator<std::string>(stat), kField - 1));
-}();
-
 ThreadStart start_of(const ucontext_t& context) {
   const greg_t* saved = context.uc_mcontext.gregs;
   ThreadStart start{.flags = static_cast<uint64_t>(saved[REG_EFL]),
                     .rip = static_cast<uint64_t>(saved[REG_RIP]),
                     .fs_base = reinterpret_cast<uint64_t>(__builtin_thread_pointer())};
-  start.program = {getauxval(AT_PHDR), heap_start};
   start.rseq = {start.fs_base + __rseq_offset, start.fs_base + __rseq_offset + sizeof(rseq)};
   size_t number = 0;
   for (const int name : {REG_RAX, REG_RCX, REG_RDX, REG_RBX, REG_RSP, REG_RBP, REG_RSI, REG_RDI, REG_R8,
@@ -143,7 +134,7 @@ class Judge final : public Process {
   void prove(const ThreadStart& start, uint64_t address, bool waits) {
     const std::optional<Pace::Plan> plan =
         waits ? pace_.on_miss(start.rip, start.general[keyspan::x86::kRsp], address, true)
-              : Pace::Plan{{.budget = 30'000, .haste = static_cast<Haste>(random_() % 3)}};
+              : Pace::Plan{{.budget = 30'000, .haste = static_cast<Haste>(random_() % 2)}};
     if (!plan) return;
     const Proof proof = ahead_.prove(*this, start, address, plan->effort);
     uint64_t fresh = 0;

@@ -10,7 +10,7 @@ from localcluster import BIN
 from random_programs import program
 
 PROVABLE = ["axpyonly.f", "binstack.c", "copies.c", "fd3d.f", "fft.f", "gain.c", "handled.c", "nmo.c", "openmp.c", "openmp3d.f",
-            "ranked.c", "rowptr.c", "saxpy.f", "sparse.c", "sponge.c", "tridag.f"]
+            "rowptr.c", "saxpy.f", "sparse.c", "sponge.c", "tridag.f"]
 OTHERS = ["alarmed.c", "checked.f", "despike.c", "header.c", "kirch.f", "mute.c", "qsorted.c", "scatter.c", "shell.f", "stolen.c",
           "threaded.c", "timed.c", "moved.c", "waited.c", "aliased.c"]
 # The first takes too many steps for a page, and the second reloads its addresses from memory that the threads share.

@@ -24,10 +24,13 @@ WAIT(backing_off, for (i = 1; !*flag; i = i < n ? 2 * i : i) for (volatile int k
 WAIT(retrying, for (; i < n; i++) retry(flag, &i))
 WAIT(going_back, for (; i < n; i++) if (!*flag) i--)
 WAIT(putting_off, for (; i != n; i++) n += !*flag)
+WAIT(for_ages, for (long k = 0; k < (long)n << 50 && !*flag; k++) continue)
+WAIT(from_zero, for (unsigned long left = n / 99999; !*flag && --left;) continue)
 
 KERNEL {
   static void (*const waits[])(volatile float*, volatile int*, int) = {
-      plain, counting, in_turn, summing, round_robin, backing_off, retrying, going_back, putting_off};
+      plain,    counting,   in_turn,     summing,  round_robin, backing_off,
+      retrying, going_back, putting_off, for_ages, from_zero};
   signal(SIGALRM, give_up);
   for (volatile size_t i = 0; i < sizeof waits / sizeof *waits; i++) {
     if (sigsetjmp(given_up, 1) != 0) continue;

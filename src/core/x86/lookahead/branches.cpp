@@ -96,14 +96,13 @@ bool Runner::join(State& x, State& y, const Place& site, std::vector<Touch> writ
 
 void Runner::merge(State& x, const State& y) {
   for (int i = 0; i < 16; ++i) {
-    if (x.general[i] != y.general[i]) x.general[i] = either(placed(x.general[i]), placed(y.general[i]));
+    if (x.general[i] != y.general[i]) x.general[i] = either(x.general[i], y.general[i]);
   }
   for (int i = 0; i < kVectors; ++i) {
     if ((x.known_vectors >> i & 1) != 0 && ((y.known_vectors >> i & 1) == 0 || x.vectors[i] != y.vectors[i]))
       x.known_vectors &= ~(1U << i);
   }
   if (x.flags != y.flags) x.flags.from = Flags::Nothing;
-  x.spoiled |= y.spoiled;
   std::vector<Cell> changes;
   for (const auto& [one, other] : {std::pair<const State*, const State*>(&x, &y), {&y, &x}}) {
     auto twin = other->cells.begin();
@@ -112,11 +111,10 @@ void Runner::merge(State& x, const State& y) {
       if (twin != other->cells.end() && twin->start == cell.start && twin->end == cell.end &&
           twin->value == cell.value)
         continue;
-      changes.push_back(
-          {cell.start, cell.end,
-           cell.value.blank()
-               ? kUnknown
-               : either(placed(cell.value), placed(peek(*other, cell.start, cell.end - cell.start)))});
+      changes.push_back({cell.start, cell.end,
+                         cell.value.unknown()
+                             ? kUnknown
+                             : either(cell.value, peek(*other, cell.start, cell.end - cell.start))});
     }
   }
   for (const Cell& cell : changes) put(x, cell.start, cell.end, cell.value);

@@ -14,6 +14,24 @@ namespace keyspan::x86::ahead {
 
 class View;
 
+// A test that every lap of a loop makes, of a counter against a bound that the loop leaves alone.
+struct Count {
+  // A register or a slot as it is at the loop's head, or neither, plus an offset.
+  struct Side {
+    uint8_t general = kNoRegister;
+    std::optional<int64_t> slot;  // its distance from that register
+    int64_t offset = 0;
+  };
+
+  Side counter;
+  std::optional<Side> bound;  // if it is so simple
+  int64_t step = 0;
+  uint8_t size = 0;
+  bool for_equality = false;
+  bool may_wait = false;  // another exit may depend on memory
+  bool in_reach = false;  // another thread could have a pointer to one of its slots
+};
+
 struct FlowGraph {
   static constexpr int kNone = -1;
 
@@ -38,8 +56,8 @@ struct FlowGraph {
   struct Loop {
     int parent = kNone;
     int head = 0;
-    std::vector<int> nodes;                     // in order, with those of inner loops
-    std::array<std::optional<bool>, 2> ends{};  // see loop_ends
+    std::vector<int> nodes;                                     // in order, with those of inner loops
+    std::array<std::optional<std::vector<Count>>, 2> counts{};  // see counts_of
     std::optional<Effects> effects;
   };
 

@@ -14,7 +14,6 @@ struct Hint {
     int general = -1;  // or else it is to these bytes
     Span bytes;
     int64_t step = 0;  // in each lap, or 0 if it becomes unknown
-    Zones zones = 0;
   };
 
   std::vector<Change> changes;

@@ -29,12 +29,11 @@ Runner::Flow Runner::go_back(State& state, Op& op) {
 }
 
 void Runner::fill(State& state, Op& op, const Value& length, bool copies) {
-  if (length.unknown() || length.now > kWidest) return spoil(state, state.general[kRdi]);
+  if (length.unknown() || length.now > kWidest) return void(stop(Stop::WildStore));
   limit(length.step, 0, 0);
   if (copies && length.now != 0) note_read(op, state.general[kRsi], length.now);
   store(state, state.general[kRdi], length.now, kUnknown);
-  if (length.width != 0)
-    store(state, placed(state.general[kRdi]) + Value{length.now, length.width}, 1, kUnknown);
+  if (length.width != 0) store(state, state.general[kRdi] + Value{length.now, length.width}, 1, kUnknown);
 }
 
 Runner::Flow Runner::run_import(State& state, Op& op) {
@@ -77,7 +76,7 @@ void Runner::run_division(State& state, Op& op) {
   const bool is_signed = op.what == Do::DivSigned;
   const Value divisor = fit(get(state, op, op.to), size, is_signed),
               high = fit(state.general[kRdx], size, true);
-  std::pair<Value, Value> result{unknown_in(0), unknown_in(0)};
+  std::pair<Value, Value> result{kUnknown, kUnknown};
   if (divisor == Value{0}) stop(Stop::Instruction);
   if (divisor.constant() && static_cast<int64_t>(divisor.now) > 0) {
     const Value low = state.general[kRax];
@@ -129,7 +128,7 @@ Runner::Flow Runner::execute(State& state, Op& op) {
       else if (op.loads && op.base != kRsp && (op.base & op.index) != kNoRegister)
         note_read(op, address_of(state, op), op.bytes);
       for (unsigned bits = op.generals_written; bits != 0; bits &= bits - 1)
-        state.general[std::countr_zero(bits)] = op.converts ? unknown_in(0) : kUnknown;
+        state.general[std::countr_zero(bits)] = kUnknown;
       state.known_vectors &= ~op.vectors_written;
       if (op.sets_flags) state.flags.from = Flags::Nothing;
       break;
@@ -205,7 +204,7 @@ Runner::Flow Runner::execute(State& state, Op& op) {
       const Value a = left(), b = right();
       result(b.constant()   ? times(a, extend(b.now, size))
              : a.constant() ? times(b, extend(a.now, size))
-                            : unknown_in(0));
+                            : kUnknown);
       state.flags.from = Flags::Nothing;
       break;
     }
@@ -237,7 +236,7 @@ Runner::Flow Runner::execute(State& state, Op& op) {
     case Do::Sar: {
       const Value a = left(), by = right();
       const unsigned count = by.now % (size == 8 ? 64 : 32);
-      const Value value = !by.constant()       ? unknown_in(0)
+      const Value value = !by.constant()       ? kUnknown
                           : op.what == Do::Shl ? times(a, static_cast<int64_t>(uint64_t{1} << count))
                           : !a.constant() ? divide(integer(a, size, op.what == Do::Sar), uint64_t{1} << count,
                                                    count + 1 == 8 * size)
@@ -287,8 +286,8 @@ Runner::Flow Runner::execute(State& state, Op& op) {
     case Do::RepMove: {
       const Value length = times(state.general[kRcx], op.bytes);
       fill(state, op, length, op.what == Do::RepMove);
-      state.general[kRdi] = placed(state.general[kRdi]) + length;
-      if (op.what == Do::RepMove) state.general[kRsi] = placed(state.general[kRsi]) + length;
+      state.general[kRdi] = state.general[kRdi] + length;
+      if (op.what == Do::RepMove) state.general[kRsi] = state.general[kRsi] + length;
       state.general[kRcx] = {};
       break;
     }
@@ -306,7 +305,7 @@ Runner::Flow Runner::execute(State& state, Op& op) {
       const Lanes moved = lanes(state, op, op.right);
       if (op.to.type == Arg::Vector) {
         set_lanes(state, op.to.number, moved);
-      } else if (const Value address = address_of(state, op); moved[0].blank() && moved[1].blank()) {
+      } else if (const Value address = address_of(state, op); moved[0].unknown() && moved[1].unknown()) {
         store(state, address, 16, kUnknown);
       } else {
         store(state, address, 8, moved[0]);
@@ -319,7 +318,7 @@ Runner::Flow Runner::execute(State& state, Op& op) {
       break;
     case Do::VectorAdd: {
       const Lanes a = lanes(state, op, op.left), b = lanes(state, op, op.right);
-      set_lanes(state, op.to.number, {placed(a[0]) + placed(b[0]), placed(a[1]) + placed(b[1])});
+      set_lanes(state, op.to.number, {a[0] + b[0], a[1] + b[1]});
       break;
     }
     case Do::LaneInsert: {

@@ -36,10 +36,7 @@ Value Runner::fit(const Value& value, unsigned size, bool is_signed) {
   if (size >= 8) return value;
   if (value.constant()) return {is_signed ? extend(value.now, size) : value.now & mask_of(size)};
   const Integer number = integer(value, size, is_signed);
-  // Only a program at a fixed address has pointers that fit in 32 bits.
-  const Zones zones = size == 4 && program_.end <= UINT32_MAX && !value.blank() ? value.zones & kStatics : 0;
-  return {static_cast<uint64_t>(number.low), static_cast<uint64_t>(number.high - number.low), number.step,
-          zones};
+  return {static_cast<uint64_t>(number.low), static_cast<uint64_t>(number.high - number.low), number.step};
 }
 
 std::optional<bool> Runner::is_negative(const Integer& number) {
@@ -90,7 +87,7 @@ std::pair<Value, Value> Runner::divide(const Integer& number, uint64_t divisor, 
   const auto floor = [&](Wide x) { return x >= 0 ? x / divisor : -((-x + divisor - 1) / divisor); };
   const Wide low = floor(number.low), high = floor(number.high);
   const Value any_rest = tamed({0, divisor - 1});
-  if (high - low > kWidest) return {unknown_in(0), any_rest};
+  if (high - low > kWidest) return {kUnknown, any_rest};
   Value quotient{static_cast<uint64_t>(low), static_cast<uint64_t>(high - low)};
   Value rest{static_cast<uint64_t>(number.low - low * divisor)};
   for (int d = 0; d < kDepths; ++d) {
@@ -100,15 +97,15 @@ std::pair<Value, Value> Runner::divide(const Integer& number, uint64_t divisor, 
     else
       rest.step[d] = number.step[d];
   }
-  if (number.low != number.high) return {rest.moving() ? unknown_in(0) : quotient, any_rest};
-  if (rest.moving() && !may_pin) return {unknown_in(0), any_rest};
+  if (number.low != number.high) return {rest.moving() ? kUnknown : quotient, any_rest};
+  if (rest.moving() && !may_pin) return {kUnknown, any_rest};
   limit(rest.step, rest.now, divisor - 1 - rest.now);
   return {quotient, rest};
 }
 
 Value Runner::bit_and(const Value& a, const Value& b, unsigned size) {
   if (a.constant() && b.constant()) return {a.now & b.now};
-  if (!b.constant()) return a.constant() ? bit_and(b, a, size) : unknown_in(a.zones | b.zones);
+  if (!b.constant()) return a.constant() ? bit_and(b, a, size) : kUnknown;
   const uint64_t mask = b.now & mask_of(size), cleared = ~mask & mask_of(size);
   if (cleared == 0) return a;
   const uint64_t small = std::min(mask, cleared);
@@ -118,7 +115,7 @@ Value Runner::bit_and(const Value& a, const Value& b, unsigned size) {
     if (rest.constant()) return small == mask ? Value{rest.now & mask} : a - Value{rest.now & cleared};
     if (rest.width == 0) return small == mask ? rest : a - rest;
   }
-  return tamed({0, mask, {}, cleared < mask ? a.zones : Zones{0}});
+  return tamed({0, mask});
 }
 
 }  // namespace keyspan::x86::ahead

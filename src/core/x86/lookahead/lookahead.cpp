@@ -163,17 +163,13 @@ Proof LookAhead::prove(Process& process, const ThreadStart& start, uint64_t addr
   if (!effort.tries_hastes ||
       (is_whole() && best.haste == Haste::None && best.useful + best.wasted < kStepsForAMiss))
     return best;
-  uint64_t others = 0;
-  for (Effort next = effort; const Haste haste : {Haste::Reading, Haste::Private, Haste::None}) {
-    if (haste == effort.haste) continue;
-    next.haste = haste;
-    if (is_whole() && profit_of(best) > kGoodProfit)
-      next.budget = std::min(effort.budget, 2 * best.steps + kStepsForAMiss);
-    Proof proof = prove_once(process, start, address, next);
-    if (profit_of(proof) > profit_of(best)) std::swap(proof, best);
-    others += proof.steps;
-  }
-  best.rejected = others;
+  Effort next = effort;
+  next.haste = effort.haste == Haste::None ? Haste::Private : Haste::None;
+  if (is_whole() && profit_of(best) > kGoodProfit)
+    next.budget = std::min(effort.budget, 2 * best.steps + kStepsForAMiss);
+  Proof other = prove_once(process, start, address, next);
+  if (profit_of(other) > profit_of(best)) std::swap(other, best);
+  best.rejected = other.steps;
   return best;
 }
 

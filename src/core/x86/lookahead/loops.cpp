@@ -47,7 +47,7 @@ void Runner::pair_up(State& state, const State& other, absl::FunctionRef<void(Va
   }
   auto twin = other.cells.begin();
   for (Cell& cell : state.cells) {
-    if (cell.value.blank()) continue;
+    if (cell.value.unknown()) continue;
     while (twin != other.cells.end() && twin->start < cell.start) ++twin;
     if (twin != other.cells.end() && twin->start == cell.start && twin->end == cell.end)
       visit(cell.value, twin->value);
@@ -71,15 +71,9 @@ bool Runner::take_cells(State& state, const State& other) {
 }
 
 bool Runner::confirm(State& start, const State& end, int d) {
-  bool all = (end.spoiled & ~start.spoiled) == 0;
-  start.spoiled |= end.spoiled;
+  bool all = true;
   pair_up(start, end, [&](Value& value, const Value& next) {
-    if (value.blank() || (value.width == 0 && next.width == 0 && value.now + value.step[d] == next.now &&
-                          value.step == next.step))
-      return;
-    if (covers({value.now + value.step[d], value.width, value.step, value.zones}, placed(next))) return;
-    value = unknown_in(placed(value).zones | placed(next).zones);
-    all = false;
+    if (!covers({value.now + value.step[d], value.width, value.step}, next)) value = kUnknown, all = false;
   });
   return !take_cells(start, end) && all;
 }
@@ -122,7 +116,7 @@ bool Runner::skip_laps(State& state, const Lap* before) {
       if (value.now == old.now || value.unknown() || value.width != old.width || value.step != old.step)
         return;
       value.step[d] = static_cast<int64_t>(value.now - old.now);
-      value = tamed(placed(value));
+      value = tamed(value);
     };
     before != nullptr ? pair_up(start, before->state, guess) : follow(hints_.trials.at(state.at), start, d);
     const auto count_moving = [&] {

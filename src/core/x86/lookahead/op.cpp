@@ -48,7 +48,6 @@ Op decode_op(std::string_view bytes, uint64_t rip) {
   if ((head.attributes & ZYDIS_ATTRIB_HAS_LOCK) != 0 || head.mnemonic == ZYDIS_MNEMONIC_PAUSE)
     return is(Do::Atomic);
 
-  op.converts = category == ZYDIS_CATEGORY_CONVERT;
   const bool masked =
       (head.encoding == ZYDIS_INSTRUCTION_ENCODING_EVEX && head.raw.evex.aaa != 0) ||
       std::string_view(ZydisMnemonicGetString(head.mnemonic)).find("mask") != std::string_view::npos;

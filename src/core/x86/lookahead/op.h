@@ -42,7 +42,6 @@ struct Op {
   uint8_t length = 0;
   uint8_t base = kNoRegister, index = kNoRegister, scale = 0;
   bool fs = false;
-  bool converts = false;  // a number, so it gives no pointer
   bool loads = false, stores = false, surely_stores = false, sets_flags = false;
   uint8_t bytes = 0;  // of its memory operand
   uint16_t generals_written = 0;

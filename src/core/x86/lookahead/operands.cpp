@@ -8,41 +8,8 @@ namespace keyspan::x86::ahead {
 namespace {
 
 constexpr uint64_t kAddressLimit = uint64_t{1} << 56;
-constexpr uint64_t kWidestStore = uint64_t{1} << 30;  // one that may reach further is to an unknown place
-constexpr uint64_t kGuardAt = 0x28;                   // the stack protector's value, from the thread pointer
-constexpr uint64_t kLowestAddress = 1 << 16;
-
-// Fortran's pointer to an array is to where its element 0 would be, which can be well below it.
-constexpr uint64_t kBelowStack = 64 << 20;
-constexpr uint64_t kBelowProgram = uint64_t{1} << 36;
 
 }  // namespace
-
-Zones Runner::zones_of(uint64_t value) const {
-  const auto is_in = [&](uint64_t start, uint64_t end, uint64_t below) {
-    return value < end && value + below >= start;
-  };
-  if (value < kLowestAddress || -value < kBelowProgram) return 0;
-  // It may be the distance from one zone to another.
-  if (value >= kAddressLimit || (value > kBelowProgram && value + kBelowProgram < program_.start))
-    return kAnywhere;
-  const Zones zones = (is_in(stack_.start, stack_.end, kBelowStack) ? kStack : 0) |
-                      (is_in(program_.start, program_.end + 1, kBelowProgram) ? kStatics : 0);
-  return zones == 0 ? kElsewhere : zones;
-}
-
-bool Runner::is_unsteady(const State& state, const Region& where, const Value& address) const {
-  return where.kind == Kind::Unsteady ||
-         (state.spoiled != 0 && where.writable && (state.spoiled & placed(address).zones) != 0);
-}
-
-void Runner::spoil(State& state, const Value& address) {
-  if (summary_ != nullptr && summary_->haste == Haste::Reading)
-    summary_->met_store = true, stop(Stop::DataLoop);
-  const Zones zones = placed(address).zones;
-  state.spoiled |= zones == 0 ? kAnywhere : zones | kElsewhere;
-  ++losses_;
-}
 
 bool Runner::is_own_slot(Op& op, const Value& address) {
   if (address.now < stack_.start || address.now >= stack_.end) return false;
@@ -53,8 +20,7 @@ bool Runner::is_own_slot(Op& op, const Value& address) {
 Value Runner::peek(const State& state, uint64_t start, unsigned size) {
   auto cell = first_after(state.cells, start);
   if (cell == state.cells.end() || cell->start >= start + size) return view_.original(start, size);
-  if (cell->start == start && cell->end == start + size) return cell->value;
-  if (cell->value.unknown()) return kUnknown;
+  if (cell->value.unknown() || (cell->start == start && cell->end == start + size)) return cell->value;
   if (cell->start == start && cell->end > start + size) return fit(cell->value, size);
   Value value;
   for (unsigned i = 0; i < size; ++i) {
@@ -68,13 +34,12 @@ Value Runner::peek(const State& state, uint64_t start, unsigned size) {
 }
 
 Value Runner::address_of(const State& state, const Op& op) const {
-  const Value base = op.base == kNoRegister ? Value{} : state.general[op.base];
-  const Value index = op.index == kNoRegister ? Value{} : times(state.general[op.index], op.scale);
-  const Value displacement{op.displacement + (op.fs ? fs_base_ : 0)};
-  if (base.width != 0 || index.width != 0) return placed(base) + placed(index) + placed(displacement);
-  Value address = op.index == kNoRegister ? base : base + index;
-  address.now += displacement.now;
-  return address;
+  Value address = op.base == kNoRegister ? Value{} : state.general[op.base];
+  if (address.unknown()) return address;
+  address.now += op.displacement + (op.fs ? fs_base_ : 0);
+  return op.index == kNoRegister
+             ? address
+             : address + (op.scale == 1 ? state.general[op.index] : times(state.general[op.index], op.scale));
 }
 
 void Runner::note_read(Op& op, const Value& address, uint64_t size) {
@@ -88,7 +53,8 @@ void Runner::note_read(Op& op, const Value& address, uint64_t size) {
 
 Value Runner::load(State& state, Op& op, const Value& address, unsigned size, bool trusted) {
   if (address.width != 0) return kUnknown;
-  if (op.fs && address == Value{fs_base_ + kGuardAt}) return view_.original(address.now, size);
+  if (op.fs && address == Value{fs_base_ + 0x28})
+    return view_.original(address.now, size);  // the stack's guard
   const Region where = view_.region(address.now);
   if (address.now + size > where.end) return kUnknown;
   if (where.kind == Kind::Segment) {
@@ -96,11 +62,7 @@ Value Runner::load(State& state, Op& op, const Value& address, unsigned size, bo
     return kUnknown;
   }
   if (where.kind == Kind::Foreign || where.kind == Kind::Code) return kUnknown;
-  if (!trusted && is_unsteady(state, where, address) && !is_own_slot(op, address)) {
-    const bool may_be_guard = size == 8 && (op.base == kRsp || op.base == kRbp) && address.constant();
-    const Value guard = may_be_guard ? view_.original(fs_base_ + kGuardAt, size) : kUnknown;
-    return guard.now >= uint64_t{1} << 48 && peek(state, address.now, size) == guard ? guard : kUnknown;
-  }
+  if (where.kind == Kind::Unsteady && !trusted && !is_own_slot(op, address)) return kUnknown;
   if (address.moving())
     return size == 8 && op.what < Do::LaneMove ? row_pointer(state, address, where) : kUnknown;
   if (!where.writable) return view_.original(address.now, size);
@@ -108,7 +70,7 @@ Value Runner::load(State& state, Op& op, const Value& address, unsigned size, bo
     if (address.now < flag.end && flag.start < address.now + size) return kUnknown;
   }
   const Value value = peek(state, address.now, size);
-  if (depth_ > 0 && !value.blank()) loads_.push_back({address.now, address.now + size});
+  if (depth_ > 0 && !value.unknown()) loads_.push_back({address.now, address.now + size});
   return value;
 }
 
@@ -147,26 +109,32 @@ Value Runner::row_pointer(State& state, const Value& address, const Region& wher
   return tamed(first);
 }
 
+void Runner::refuse_store(Stop why) {
+  if (summary_ != nullptr) summary_->met_store = true;
+  stop(why);
+}
+
 void Runner::store(State& state, const Value& address, uint64_t size, const Value& value, bool certain) {
   if (size == 0) return;
-  if (address.width > kWidestStore || size > kWidest || address.now >= kAddressLimit)
-    return spoil(state, address);
-  const Touch touch{address.now, address.now + address.width + size, address.step};
+  if (address.unknown() || size > kWidest || address.now + address.width >= kAddressLimit)
+    return refuse_store(Stop::WildStore);
+  const Touch touch{address.now >= kAddressLimit ? 0 : address.now, address.now + address.width + size,
+                    address.step};
   if (address.width != 0) {
     ++losses_;
+    if (address.moving() && touch.start == 0) return void(stop(Stop::WildStore));
   } else {
     const Region where = view_.region(address.now);
     if (where.kind == Kind::Foreign || !where.writable) return void(stop(Stop::ForeignStore));
     if (where.kind == Kind::Segment) {
       if (touch.end > where.end) return void(stop(Stop::ForeignStore));
       limit(address.step, touch.start - where.start, where.end - touch.end);
-      if (summary_ != nullptr && summary_->haste != Haste::None)
-        summary_->met_store = true, stop(Stop::DataLoop);
+      if (summary_ != nullptr && summary_->haste != Haste::None) refuse_store(Stop::DataLoop);
       if (certain && !scouting_) writes_.add(touch, 8);
       return;
     }
   }
-  const bool known = certain && address.width == 0 && size <= 8 && (size == 8 || value.width < mask_of(size));
+  const bool known = certain && address.width == 0 && size <= 8 && value.width < mask_of(size);
   if (!address.moving()) return put(state, touch.start, touch.end, known ? fit(value, size) : kUnknown);
   smears_.add(touch, 8, 1);
   forgotten_ += known && value.width == 0 && !in_vector_op_;
@@ -175,13 +143,13 @@ void Runner::store(State& state, const Value& address, uint64_t size, const Valu
 Value Runner::get(State& state, Op& op, const Arg& arg) {
   switch (arg.type) {
     case Arg::General:
-      return placed(state.general[arg.number]);
+      return state.general[arg.number];
     case Arg::High:
       return state.general[arg.number].constant() ? Value{state.general[arg.number].now >> 8} : kUnknown;
     case Arg::Immediate:
-      return placed({static_cast<uint64_t>(op.immediate)});
+      return {static_cast<uint64_t>(op.immediate)};
     case Arg::Memory:
-      return placed(load(state, op, address_of(state, op), std::min<unsigned>(arg.size, 8)));
+      return load(state, op, address_of(state, op), std::min<unsigned>(arg.size, 8));
     case Arg::Vector:
       return lanes(state, op, arg)[0];
     default:

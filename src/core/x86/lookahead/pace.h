@@ -41,7 +41,7 @@ class Pace {
     uint64_t useful = 0;  // about the most, lately
     uint64_t usual_cost = 0, cost_to_explore = 0;
 
-    Haste haste = Haste::Reading;
+    Haste haste = Haste::Private;
     uint64_t until_trying = 0;  // the others, in misses
     unsigned tries = 0;
   };

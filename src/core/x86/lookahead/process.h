@@ -62,7 +62,6 @@ struct ThreadStart {
   std::vector<uint64_t> handlers;                           // of signals, but for the next
   uint64_t crash_handler = 0;  // probably ends the process, so it need not be understood in full
   Span rseq;                   // the kernel writes it
-  Span program;                // its code and static variables, without its libraries
 };
 
 // Inputs that a proof takes as unknown, so that it holds whatever they are.
@@ -80,6 +79,7 @@ enum class Stop : uint8_t {
   SystemCall,
   Atomic,
   ForeignStore,
+  WildStore,      // to an unknown address
   DataBranch,     // whose arms do not meet
   DataLoop,       // whose end depends on unknown data
   UnknownTarget,  // of a jump
@@ -96,7 +96,6 @@ inline constexpr uint64_t kStepsForAMiss = 3000;  // on a fast network
 // Which loops a proof summarizes though it could follow them. It then knows less, but gets further.
 enum class Haste : uint8_t {
   None,
-  Reading,  // those that store to no array
   Private,  // those that store to no segment
 };
 
@@ -106,7 +105,7 @@ struct Effort {
   uint64_t most = 1'500'000;
   bool may_survey = true;  // whole functions, which is done once and takes milliseconds
   Haste haste = Haste::None;
-  bool tries_hastes = false;  // all of them, and gives the best proof
+  bool tries_hastes = false;  // both, and gives the better proof
 
   // Proof::useful of earlier proofs from this place. Without it, the proof goes as far as it can.
   std::optional<uint64_t> useful;
@@ -121,7 +120,7 @@ struct Proof {
   uint64_t useful = 0;  // how many it had run when it found the last pages that were worth their cost
   uint64_t wasted = 0;  // and after that
   Haste haste = Haste::None;
-  uint64_t rejected = 0;  // the steps of proofs with other hastes
+  uint64_t rejected = 0;  // the steps of the proof with the other haste
 };
 
 }  // namespace keyspan::x86::ahead

@@ -23,7 +23,6 @@ Proof Runner::prove(const ThreadStart& start, const Ignored& ignored) {
   if ((start.flags & kDirectionFlag) != 0) return {};
   fs_base_ = start.fs_base;
   if (effort_.tries_hastes || hints_.trials.size() + hints_.summaries.size() > kMostHints) hints_ = {};
-  program_ = start.program;
   changing_ = {start.rseq};
   if (effort_.useful) go_well_past(*effort_.useful);
   stack_ = view_.region(start.general[kRsp]);

@@ -99,12 +99,7 @@ class Runner {
   Value bit_and(const Value& a, const Value& b, unsigned size);
 
   // operands.cpp
-  Zones zones_of(uint64_t value) const;
-  Value placed(const Value& value) const {
-    return {value.now, value.width, value.step, value.width == 0 ? zones_of(value.now) : value.zones};
-  }
-  bool is_unsteady(const State& state, const Region& where, const Value& address) const;
-  void spoil(State& state, const Value& address);
+  void refuse_store(Stop why);
   bool is_own_slot(Op& op, const Value& address);
   Value peek(const State& state, uint64_t start, unsigned size);
   Value address_of(const State& state, const Op& op) const;
@@ -172,6 +167,8 @@ class Runner {
   FlowGraph* graph_around(Op& op);
   bool begins_lap(Op& op, Flow flow);
   bool is_framed(const State& state) const;
+  Value value_of(const State& state, const Count::Side& side, unsigned size);
+  bool is_bound_to_end(const State& state, FlowGraph& graph, int loop);
   bool widen(State& known, const State& other);  // returns whether it changed
   bool flood(FlowGraph& graph, int loop, const State& start, std::vector<State>& exits);
   bool flood_call(State& state);
@@ -200,7 +197,6 @@ class Runner {
   Hints& hints_ = view_.hints(effort_.haste);
   uint64_t fs_base_ = 0;
   Region stack_;
-  Span program_;
   absl::flat_hash_map<std::pair<uint64_t, int64_t>, uint64_t> tables_;  // how many entries are linear
   std::vector<Span> changing_;  // words of steady memory that handlers or the kernel write
 

@@ -14,7 +14,6 @@ bool names(const Arg& arg, uint8_t number) { return arg.type == Arg::General && 
 // Reads the whole function, and the parts of it that the compiler has moved elsewhere.
 std::optional<Frame> survey_frame(View& view, Span function) {
   Frame frame;
-  bool has_frame = false;
   std::vector<Span> parts{function};
   for (size_t i = 0; i < parts.size(); ++i) {
     int64_t pushed = 0;  // for the next call
@@ -23,27 +22,20 @@ std::optional<Frame> survey_frame(View& view, Span function) {
       if (op.length == 0 || !view.is_current(op)) return std::nullopt;
       rip += op.length;
       const bool moves_stack = names(op.to, kRsp) && op.what != Do::Push;
-      const auto takes = [&](uint8_t base) -> std::optional<int64_t> {
-        if (moves_stack || op.what == Do::Cmp) return std::nullopt;
-        if (op.what == Do::Lea)
-          return op.base == base || op.index == base ? std::optional(op.displacement) : std::nullopt;
-        // What is added to a copy is unknown. A push of rbp only saves the caller's.
-        const bool copies = names(op.right, base) || (base == kRsp && names(op.left, base));
-        return copies ? std::optional<int64_t>(INT32_MIN) : std::nullopt;
+      const auto takes = [&](uint8_t base) {
+        if (moves_stack || op.what == Do::Cmp) return false;
+        if (op.what == Do::Lea) return op.base == base || op.index == base;
+        // A push of rbp only saves the caller's.
+        return names(op.right, base) || (base == kRsp && names(op.left, base));
       };
       if (op.what == Do::Move && names(op.to, kRbp) && names(op.right, kRsp) && pushed == 8 &&
           op.rip - parts[i].start < 64) {
         frame.has_pointer = true;
-      } else if (const auto offset = takes(kRsp)) {
-        frame.taken_from_rsp = std::min(frame.taken_from_rsp, *offset - pushed);
+      } else {
+        frame.taken_from_rsp |= takes(kRsp);
       }
-      if (const auto offset = takes(kRbp)) frame.taken_from_rbp = std::min(frame.taken_from_rbp, *offset);
+      frame.taken_from_rbp |= takes(kRbp);
       if (op.what == Do::Push) pushed += 8;
-      if (op.what == Do::Sub && moves_stack) {
-        if (op.right.type != Arg::Immediate) return std::nullopt;
-        pushed = std::exchange(has_frame, true) ? pushed + op.immediate : 0;
-      }
-      if (op.what == Do::Add && moves_stack) pushed = std::max<int64_t>(0, pushed - op.immediate);
       if ((op.what != Do::Jump && op.what != Do::JumpIf) || op.to.type != Arg::Immediate ||
           std::ranges::any_of(parts,
                               [&](Span part) { return op.immediate - part.start < part.end - part.start; }))
@@ -76,7 +68,7 @@ std::optional<Span> function_at(View& view, uint64_t rip) {
   return Span{start, start + length};
 }
 
-// A variable lies at or above the address that is taken of it.
+// An address may be of the middle or the end of an array, so one that is taken anywhere in a frame counts.
 bool uses_own_slot(View& view, const Op& op) {
   if ((op.base != kRsp && op.base != kRbp) || op.index != kNoRegister || op.fs) return false;
   const std::optional<Span> function = function_at(view, op.rip);
@@ -85,11 +77,7 @@ bool uses_own_slot(View& view, const Op& op) {
   if (added) known->second = survey_frame(view, *function);
   if (!known->second) return false;
   const Frame& frame = *known->second;
-  if (op.base == kRbp)
-    return frame.has_pointer && frame.taken_from_rsp == INT64_MAX &&
-           op.displacement + op.bytes <= frame.taken_from_rbp;
-  return (!frame.has_pointer || frame.taken_from_rbp == INT64_MAX) &&
-         op.displacement + op.bytes <= frame.taken_from_rsp;
+  return !frame.taken_from_rsp && (frame.has_pointer ? !frame.taken_from_rbp : op.base == kRsp);
 }
 
 bool survey_handlers(View& view, std::vector<uint64_t> pending, uint64_t fs_base, std::vector<Span>& stored) {

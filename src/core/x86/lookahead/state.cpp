@@ -6,8 +6,8 @@ void put(State& state, uint64_t start, uint64_t end, const Value& value) {
   auto& cells = state.cells;
   auto first = first_after(cells, start);
   if (first != cells.end() && first->start <= start && first->end >= end) {
-    if (first->value.blank() && value.blank()) return;
-    if (first->start == start && first->end == end && !value.blank()) return void(first->value = value);
+    if (first->value.unknown() && value.unknown()) return;
+    if (first->start == start && first->end == end && !value.unknown()) return void(first->value = value);
   }
   auto last = first;
   while (last != cells.end() && last->start < end) ++last;
@@ -19,7 +19,7 @@ void put(State& state, uint64_t start, uint64_t end, const Value& value) {
   std::array<Cell, 5> pieces;
   size_t count = 0;
   const auto add = [&](const Cell& cell) {
-    if (count > 0 && pieces[count - 1].value.blank() && cell.value.blank() &&
+    if (count > 0 && pieces[count - 1].value.unknown() && cell.value.unknown() &&
         pieces[count - 1].end == cell.start)
       pieces[count - 1].end = cell.end;
     else
@@ -41,7 +41,7 @@ void put(State& state, uint64_t start, uint64_t end, const Value& value) {
 
 bool is_forgotten(const State& state, uint64_t start, uint64_t end) {
   for (auto cell = first_after(state.cells, start); start < end; start = cell++->end) {
-    if (cell == state.cells.end() || cell->start > start || !cell->value.blank()) return false;
+    if (cell == state.cells.end() || cell->start > start || !cell->value.unknown()) return false;
   }
   return true;
 }

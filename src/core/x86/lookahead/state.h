@@ -43,7 +43,6 @@ struct State {
   Place at;
   int calls = 0;
   uint32_t known_vectors = 0;
-  Zones spoiled = 0;  // by stores to unknown places: they now count as unsteady
   Flags flags;
   std::array<Value, 16> general;
   std::vector<Cell> cells;  // in order, and apart

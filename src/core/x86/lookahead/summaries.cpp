@@ -15,6 +15,8 @@ namespace keyspan::x86::ahead {
 namespace {
 
 constexpr uint64_t kMostStepsOfASummary = 30'000;
+constexpr int64_t kMostLapsOfASearch = 1 << 20;
+constexpr int64_t kMostLapsOfAnyLoop = UINT32_MAX;
 constexpr int kMostCallsDeep = 6;
 constexpr int kNone = FlowGraph::kNone;
 
@@ -56,29 +58,46 @@ FlowGraph* Runner::graph_around(Op& op) {
 }
 
 bool Runner::widen(State& known, const State& other) {
-  bool changed = (other.spoiled & ~known.spoiled) != 0;
-  known.spoiled |= other.spoiled;
+  bool changed = false;
   if (known.flags.from != Flags::Nothing && known.flags != other.flags) known.flags = {}, changed = true;
   changed |= take_cells(known, other);
   pair_up(known, other, [&](Value& value, const Value& next) {
-    if (value == next || covers(value, placed(next))) return;
-    value = unknown_in(placed(value).zones | placed(next).zones);
-    changed = true;
+    if (!covers(value, next)) value = kUnknown, changed = true;
   });
   return changed;
 }
 
 bool Runner::is_framed(const State& state) const {
-  return state.general[kRbp].constant() && placed(state.general[kRbp]).zones == kStack;
+  return state.general[kRbp].constant() && state.general[kRbp].now - stack_.start < stack_.end - stack_.start;
+}
+
+Value Runner::value_of(const State& state, const Count::Side& side, unsigned size) {
+  Value value = side.general == kNoRegister ? Value() : state.general[side.general];
+  if (side.slot) value = value.constant() ? peek(state, value.now + *side.slot, size) : kUnknown;
+  return value + Value{static_cast<uint64_t>(side.offset)};
+}
+
+// A wait may count too, towards a limit that stands for never. So a loop that may be one must be seen, at its
+// head, to have few laps.
+bool Runner::is_bound_to_end(const State& state, FlowGraph& graph, int loop) {
+  return std::ranges::any_of(counts_of(view_, graph, loop, is_framed(state)), [&](const Count& count) {
+    if (count.in_reach && view_.region(stack_.start).kind != Kind::Steady) return false;
+    Value way = kUnknown;
+    if (count.bound && state.at.op == graph.nodes[graph.loops[loop].head].op)
+      way = value_of(state, *count.bound, count.size) - value_of(state, count.counter, count.size);
+    if (!way.constant()) return !count.may_wait;
+    const Wide distance = extend(way.now, count.size), laps = distance / count.step;
+    if (laps > (count.may_wait ? kMostLapsOfASearch : kMostLapsOfAnyLoop)) return false;
+    return count.for_equality ? laps >= 0 && distance % count.step == 0 : laps > 0 || !count.may_wait;
+  });
 }
 
 bool Runner::apply_effects(State& state, FlowGraph& graph, int loop) {
   const std::optional<FlowGraph::Effects>& effects = graph.loops[loop].effects;
-  const bool framed = is_framed(state);
-  if (!effects || (effects->needs_frame && !framed) ||
+  if (!effects || (effects->needs_frame && !is_framed(state)) ||
       !std::ranges::all_of(graph.loops[loop].nodes,
                            [&](int node) { return view_.is_current(*graph.nodes[node].op); }) ||
-      !std::ranges::all_of(effects->loops, [&](int inner) { return loop_ends(view_, graph, inner, framed); }))
+      !std::ranges::all_of(effects->loops, [&](int inner) { return is_bound_to_end(state, graph, inner); }))
     return false;
   steps_ += 2 + effects->stores.size();
   for (const Op* op : effects->stores) store(state, address_of(state, *op), op->bytes, kUnknown, false);
@@ -97,6 +116,7 @@ bool Runner::flood(FlowGraph& graph, int loop, const State& start, std::vector<S
   absl::node_hash_map<int, State> before;
   absl::btree_set<int> pending;
   std::vector<State> entries;  // to loops that have no hint
+  int from = kNone;
   const auto arrive = [&](const State& state) {
     const int node = state.calls == calls ? graph.node_of(state.at.op) : kNone;
     if (!graph.holds(loop, node)) {
@@ -105,8 +125,14 @@ bool Runner::flood(FlowGraph& graph, int loop, const State& start, std::vector<S
     }
     const auto [known, added] = before.try_emplace(node, state);
     steps_ += 4;
-    if (const int inner = graph.nodes[node].loop;
-        added && inner != kNone && graph.loops[inner].head == node) {
+    const int inner = graph.nodes[node].loop;
+    const bool is_first_lap = added && inner != kNone && graph.loops[inner].head == node;
+    if (is_first_lap && !is_bound_to_end(state, graph, inner)) stop(Stop::DataLoop);
+    for (int entered = inner; from != kNone && !graph.holds(entered, from);
+         entered = graph.loops[entered].parent) {
+      if (!is_bound_to_end(state, graph, entered)) stop(Stop::DataLoop);
+    }
+    if (is_first_lap) {
       const auto hint = hints_.summaries.find(state.at);
       hint != hints_.summaries.end() ? follow(hint->second, known->second, kDepths)
                                      : entries.push_back(state);
@@ -114,15 +140,12 @@ bool Runner::flood(FlowGraph& graph, int loop, const State& start, std::vector<S
     if (added || widen(known->second, state)) pending.insert(node);
   };
 
-  for (arrive(start); !pending.empty();) {
+  for (arrive(start); !pending.empty() && !failed_;) {
     int node = pending.extract(pending.begin()).value();
     State state = before.at(node);
     do {
       Op& op = *state.at.op;
-      const int inner = graph.nodes[node].loop;
-      if (inner != kNone && graph.loops[inner].head == node &&
-          !loop_ends(view_, graph, inner, is_framed(state)))
-        return false;
+      from = node;
       if (op.what == Do::JumpIf && view_.is_current(op) && !holds(state.flags, op.condition)) {
         jump(state, op, {});
         arrive(state);

@@ -12,8 +12,8 @@ namespace keyspan::x86::ahead {
 
 namespace {
 
-// Variables are the registers, the two sides of the last comparison, and slots of the stack.
-enum : int { kLeft = 16, kRight, kFirstSlot, kVariables = 64, kNoVariable = -1 };
+// Variables are the registers, the sides and size of the last comparison, and slots of the stack.
+enum : int { kLeft = 16, kRight, kSize, kFirstSlot, kVariables = 64, kNoVariable = -1 };
 constexpr size_t kMostNodes = 4000;
 
 // A value, in terms of the variables as they were at the start of the lap.
@@ -45,7 +45,19 @@ class LapSurvey {
     }
   }
 
-  bool ends() const { return is_counted() || is_arithmetic(); }
+  std::vector<Count> counts() const {
+    std::vector<Count> all;
+    bool may_wait = false;
+    for (const auto& [node, test] : exits_) {
+      const auto& [a, b] = test;
+      std::optional<Count> count = count_of(a, b, node);
+      if (!count) count = count_of(b, a, node);
+      may_wait |= !count && !(is_fixed(a) && is_fixed(b) && (a.inputs | b.inputs) >> kFirstSlot == 0);
+      if (count && is_in_each_lap(test)) all.push_back(*count);
+    }
+    for (Count& count : all) count.may_wait = may_wait;
+    return all;
+  }
 
  private:
   using Test = std::pair<Term, Term>;
@@ -55,7 +67,8 @@ class LapSurvey {
     for (;; node = graph_.nodes[node].next[0]) {
       const auto& [op, next, loop, ways_in] = graph_.nodes[node];
       if (op->what == Do::JumpIf && !(graph_.holds(loop_, next[0]) && graph_.holds(loop_, next[1])))
-        exits_[node] = std::minmax(terms[kLeft], terms[kRight]);
+        exits_[node] = std::minmax(terms[kLeft], terms[kRight]),
+        sizes_[node] = terms[kSize].offset == 4 ? 4 : 8;
       execute(*op, terms);
       if (next[1] != FlowGraph::kNone || graph_.nodes[next[0]].ways_in > 1) break;
     }
@@ -124,16 +137,20 @@ class LapSurvey {
   void execute(const Op& op, Terms& terms) {
     if (op.what == Do::Call) {
       for (const int number : {0, 1, 2, 6, 7, 8, 9, 10, 11, +kLeft, +kRight}) terms[number] = kData;
-      calls_ = true;
+      uses_pointers_ = true;
       return;
     }
     const Term value = op.to.size < 4 ? kData : result(op, terms), top = terms[kRsp];
     if (op.sets_flags) {
+      terms[kSize] = {.offset = op.to.size};
       terms[kLeft] = op.what == Do::Cmp ? read(op, op.left, terms) : value;
       terms[kRight] = op.what == Do::Cmp ? read(op, op.right, terms) : Term();
     }
     if (const int slot = op.stores ? variable(op, {Arg::Memory}, terms) : kNoVariable; slot != kNoVariable)
       terms[slot] = value;
+    else
+      uses_pointers_ |= (op.stores && (op.base & op.index) != kNoRegister) || op.what == Do::RepStore ||
+                        op.what == Do::RepMove;
     for (unsigned bits = op.generals_written; bits != 0; bits &= bits - 1)
       terms[std::countr_zero(bits)] = value;
     if (op.what == Do::Push || op.what == Do::Pop) terms[kRsp] = plus(op, top, op.what == Do::Push ? -8 : 8);
@@ -153,13 +170,27 @@ class LapSurvey {
     return !term.data && all_of(term.inputs, [&](int input) { return after_lap(input) == unchanged(input); });
   }
 
-  bool counts(const Term& counter, const Term& bound, const Op& exit) const {
-    constexpr unsigned kEqual = 2, kParity = 5;
-    if (!counter.plain || exit.condition / 2 == kParity) return false;
-    const int variable = std::countr_zero(counter.inputs);
-    const Term& next = after_lap(variable);
-    return next.plain && next.inputs == counter.inputs && next.offset != 0 &&
-           (is_fixed(bound) || (bound.data && exit.condition / 2 != kEqual)) && (!calls_ || is_own(variable));
+  Count::Side side_of(const Term& term) const {
+    const int variable = std::countr_zero(term.inputs);
+    for (const auto& [place, slot] : slots_) {
+      if (slot == variable && slot < kVariables) return {place.first, place.second, term.offset};
+    }
+    return {term.inputs == 0 ? kNoRegister : static_cast<uint8_t>(variable), std::nullopt, term.offset};
+  }
+
+  std::optional<Count> count_of(const Term& counter, const Term& bound, int exit) const {
+    constexpr unsigned kOverflow = 0, kEqual = 2, kParity = 5;
+    const unsigned test = graph_.nodes[exit].op->condition / 2;
+    if (!counter.plain || test == kOverflow || test == kParity || !is_fixed(bound)) return std::nullopt;
+    const Term& next = after_lap(std::countr_zero(counter.inputs));
+    const bool in_reach = !all_of(counter.inputs | bound.inputs, [&](int input) { return is_own(input); });
+    if (!next.plain || next.inputs != counter.inputs || next.offset == 0 || (in_reach && uses_pointers_))
+      return std::nullopt;
+    return Count{
+        side_of(counter), bound.plain || bound.inputs == 0 ? std::optional(side_of(bound)) : std::nullopt,
+        next.offset,      sizes_.at(exit),
+        test == kEqual,   false,
+        in_reach};
   }
 
   // A compiler may copy one test into several arms.
@@ -177,48 +208,26 @@ class LapSurvey {
     return true;
   }
 
-  bool is_counted() const {
-    return std::ranges::any_of(exits_, [&](const auto& exit) {
-      const auto& [a, b] = exit.second;
-      const Op& op = *graph_.nodes[exit.first].op;
-      return (counts(a, b, op) || counts(b, a, op)) && is_in_each_lap(exit.second);
-    });
-  }
-
-  bool is_arithmetic() const {
-    Term all;
-    for (const auto& [node, test] : exits_) {
-      all.inputs |= test.first.inputs | test.second.inputs;
-      all.data |= test.first.data || test.second.data;
-    }
-    for (uint64_t checked = 0; !all.data && checked != all.inputs;) {
-      all.data = !all_of(checked = all.inputs, [&](int input) {
-        all.inputs |= after_lap(input).inputs;
-        return !after_lap(input).data && is_own(input);
-      });
-    }
-    return !all.data && !is_fixed(all);
-  }
-
   View& view_;
   const FlowGraph& graph_;
   const int loop_, head_;
   const bool framed_;
-  bool calls_ = false;
+  bool uses_pointers_ = false;   // to store, or it makes a call
   std::map<int, Terms> before_;  // by node
   absl::btree_set<int> pending_;
   std::map<int, Test> exits_;
+  std::map<int, uint8_t> sizes_;                      // of their tests
   std::map<std::pair<uint8_t, int64_t>, int> slots_;  // by their base and offset
   std::array<const Op*, kVariables> users_{};
 };
 
 }  // namespace
 
-bool loop_ends(View& view, FlowGraph& graph, int loop, bool framed) {
-  std::optional<bool>& ends = graph.loops[loop].ends[framed ? 1 : 0];
-  if (!ends)
-    ends = graph.loops[loop].nodes.size() <= kMostNodes && LapSurvey(view, graph, loop, framed).ends();
-  return *ends;
+const std::vector<Count>& counts_of(View& view, FlowGraph& graph, int loop, bool framed) {
+  std::optional<std::vector<Count>>& counts = graph.loops[loop].counts[framed ? 1 : 0];
+  if (counts) return *counts;
+  if (graph.loops[loop].nodes.size() > kMostNodes) return counts.emplace();
+  return counts.emplace(LapSurvey(view, graph, loop, framed).counts());
 }
 
 }  // namespace keyspan::x86::ahead

@@ -21,27 +21,17 @@ inline constexpr int64_t kLongestStep = int64_t{1} << 32;
 using Steps = std::array<int64_t, kDepths>;
 inline bool moves(const Steps& s) { return (s[0] | s[1] | s[2] | s[3]) != 0; }
 
-// The parts of memory that a pointer may lead to. Adding an index to it never takes it out of its part.
-using Zones = uint8_t;
-inline constexpr Zones kStack = 1, kStatics = 2, kElsewhere = 4, kAnywhere = 7;
-
 struct Value {
   uint64_t now = 0;
   uint64_t width = 0;
   Steps step{};
-  Zones zones = 0;  // none for a plain number. An exact value gets them from Runner::placed
 
   bool unknown() const { return width == kAnything; }
-  bool blank() const { return unknown() && zones == kAnywhere; }  // nothing at all is known
   bool moving() const { return moves(step); }
   bool constant() const { return width == 0 && !moving(); }
-  bool operator==(const Value& other) const {
-    return now == other.now && width == other.width && step == other.step &&
-           (width == 0 || zones == other.zones);
-  }
+  bool operator==(const Value&) const = default;
 };
-constexpr Value unknown_in(unsigned zones) { return {0, kAnything, {}, static_cast<Zones>(zones)}; }
-inline constexpr Value kUnknown = unknown_in(kAnywhere);
+inline constexpr Value kUnknown{0, kAnything};
 
 inline uint64_t mask_of(unsigned size) { return size >= 8 ? UINT64_MAX : (uint64_t{1} << 8 * size) - 1; }
 inline int64_t extend(uint64_t bits, unsigned size) {
@@ -50,24 +40,23 @@ inline int64_t extend(uint64_t bits, unsigned size) {
 
 inline Value tamed(const Value& v) {
   for (const int64_t step : v.step) {
-    if (step > kLongestStep || step < -kLongestStep) return unknown_in(v.zones);
+    if (step > kLongestStep || step < -kLongestStep) return kUnknown;
   }
-  return v.width > kWidest ? unknown_in(v.zones) : v;
+  return v.width > kWidest ? kUnknown : v;
 }
 
 inline Value operator+(const Value& a, const Value& b) {
-  if (a.unknown() || b.unknown()) return unknown_in(a.zones | b.zones);
-  Value sum{a.now + b.now, a.width + b.width, {}, static_cast<Zones>(a.zones | b.zones)};
+  if (a.unknown() || b.unknown()) return kUnknown;
+  Value sum{a.now + b.now, a.width + b.width};
   for (int d = 0; d < kDepths; ++d) sum.step[d] = a.step[d] + b.step[d];
   return tamed(sum);
 }
 
 inline Value times(const Value& a, int64_t factor) {
-  if (factor == 1) return a;
   if (a.constant() || factor == 0) return {a.now * factor};
   if (a.unknown() || factor > kLongestStep / 4 || factor < -kLongestStep / 4 ||
       Wide{a.width} * std::abs(factor) > kWidest)
-    return unknown_in(0);
+    return kUnknown;
   Value product{(a.now + (factor < 0 ? a.width : 0)) * factor, a.width * std::abs(factor)};
   for (int d = 0; d < kDepths; ++d) product.step[d] = a.step[d] * factor;
   return tamed(product);
@@ -76,17 +65,15 @@ inline Value times(const Value& a, int64_t factor) {
 inline Value operator-(const Value& a, const Value& b) { return a + times(b, -1); }
 
 inline Value either(const Value& a, const Value& b) {
-  const Value any = unknown_in(a.zones | b.zones);
-  if (a.unknown() || b.unknown() || a.step != b.step) return any;
+  if (a.unknown() || b.unknown() || a.step != b.step) return kUnknown;
   const bool a_first = static_cast<int64_t>(b.now - a.now) >= 0;
   const Value& low = a_first ? a : b;
   const Value& high = a_first ? b : a;
-  if (high.now - low.now > kWidest) return any;
-  return tamed({low.now, std::max(low.width, high.now - low.now + high.width), a.step, any.zones});
+  if (high.now - low.now > kWidest) return kUnknown;
+  return tamed({low.now, std::max(low.width, high.now - low.now + high.width), a.step});
 }
 
 inline bool covers(const Value& outer, const Value& inner) {
-  if (outer.width != 0 && (inner.zones & ~outer.zones) != 0) return false;
   return outer.unknown() ||
          (!inner.unknown() && outer.step == inner.step && inner.now - outer.now <= outer.width &&
           inner.now - outer.now + inner.width <= outer.width);

@@ -21,10 +21,10 @@ struct CodePage {
   std::string bytes;     // with the start of the next page
 };
 
-// The lowest offsets at which a function takes an address in its own frame.
+// Whether a function takes an address in its own frame.
 struct Frame {
-  int64_t taken_from_rsp = INT64_MAX;
-  int64_t taken_from_rbp = INT64_MAX;
+  bool taken_from_rsp = false;
+  bool taken_from_rbp = false;
   bool has_pointer = false;  // in rbp
 };
 using Frames = absl::flat_hash_map<uint64_t, std::optional<Frame>>;  // by their functions
@@ -38,7 +38,7 @@ struct CodeCache {
   Frames frames;
   absl::node_hash_map<uint64_t, FlowGraph> graphs;  // by their entries
   LoopSet storing_loops;                            // that make stores which the haste does not allow
-  std::array<Hints, 3> hints;                       // for each haste
+  std::array<Hints, 2> hints;                       // for each haste
   uint64_t proofs = 0;
   uint64_t marks = 0;
   bool stale = false;

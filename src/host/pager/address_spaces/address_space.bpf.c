@@ -34,7 +34,6 @@ struct mm_struct {
   int map_count;
   struct rw_semaphore mmap_lock;
   atomic64_t pinned_vm;
-  unsigned long start_code, start_brk;
   void* ioctx_table;
   void* notifier_subscriptions;
 };
@@ -256,8 +255,6 @@ static __always_inline void read_the_rest(struct task_struct* task, const struct
                           actions + i * bpf_core_type_size(struct k_sigaction));
   read_vectors(task);
   find_other_writers(task);
-  call.thread.program_start = BPF_CORE_READ(task, mm, start_code);
-  call.thread.program_end = BPF_CORE_READ(task, mm, start_brk);
   const __u64 length = bytes_to_read(task, saved);
   call.thread.read_start = saved->si;
   call.thread.read_end = saved->si + length;

@@ -51,8 +51,6 @@ struct SleepingThread {
   __u8 has_transfers;  // it has set up a way for the kernel or a device to write its memory between its calls
   __u64 rseq_start;    // where the kernel keeps telling it which processor it is on
   __u64 rseq_end;
-  __u64 program_start;  // from its code to its heap
-  __u64 program_end;
 };
 
 struct AddressSpaceCall {

@@ -20,7 +20,6 @@ x86::ahead::ThreadStart start_of(const SleepingThread& thread) {
   const auto is_function = [](uint64_t handler) { return handler > reinterpret_cast<uint64_t>(SIG_IGN); };
   x86::ahead::ThreadStart start{.flags = thread.flags, .rip = thread.rip, .fs_base = thread.fs_base};
   std::ranges::copy(thread.general, start.general.begin());
-  start.program = {thread.program_start, thread.program_end};
   start.rseq = {thread.rseq_start, thread.rseq_end};
   start.known_vectors = thread.known_vectors;
   std::memcpy(&start.vectors, thread.vectors, sizeof(start.vectors));
