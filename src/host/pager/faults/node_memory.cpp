@@ -61,7 +61,6 @@ void NodeMemory::on_trap(Space& space, const Mapping& mapping, const Trap& trap)
     return;
   }
   prover_.cancel(trap.thread);
-  std::erase_if(giving_way_, [&](const GivingWay& one) { return one.fault.thread == trap.thread; });
   thread.since = wiring_.now();
   thread.address = trap.address;
   fault.may_exec_remotely = thread.since >= thread.remote_execs_from && fault.access == trap.access;
@@ -79,32 +78,10 @@ void NodeMemory::on_trap(Space& space, const Mapping& mapping, const Trap& trap)
       segments_.file(fault.segment).is_destroyed(fault.page)) {
     segments_.discard(fault.segment, fault.page);
   }
-  if (const Time until = wiring_.cache->gives_way_until(fault); until > thread.since)
-    return giving_way_.push_back({fault, trap.address, until});
-  report(fault, space, trap.address);
-}
-
-// A later lock does not prolong the wait.
-Time NodeMemory::end_of(const GivingWay& waiting) const {
-  return std::min(waiting.until, wiring_.cache->gives_way_until(waiting.fault));
-}
-
-bool NodeMemory::stop_giving_way() {
-  const auto due = std::ranges::stable_partition(
-      giving_way_, [&](const GivingWay& one) { return end_of(one) > wiring_.now(); });
-  const std::vector<GivingWay> going(due.begin(), due.end());
-  giving_way_.erase(due.begin(), due.end());
-  for (const auto& [fault, address, until] : going) {
-    const Site site = locate(fault);
-    site.mapping == nullptr ? finish(fault, site) : report(fault, *site.space, address);
-  }
-  return !going.empty();
-}
-
-void NodeMemory::report(const Fault& fault, Space& space, uint64_t address) {
   const pid_t host = wiring_.cache->wants_proof(fault) ? own_thread(space, fault.thread) : 0;
   if (host == 0) return wiring_.cache->fault(fault);
-  prover_.prove(fault, space, {spaces_.owner(space.id()).host_pid, host}, spaces_.user(space.id()), address);
+  prover_.prove(fault, space, {spaces_.owner(space.id()).host_pid, host}, spaces_.user(space.id()),
+                trap.address);
 }
 
 void NodeMemory::on_proof(const Fault& fault, std::optional<pages::Prospect> prospect) {
@@ -457,17 +434,14 @@ Time NodeMemory::next_deadline() const {
       io_holds_.stale_copies().has_work() ||
       std::ranges::any_of(fillings_, std::bind_front(&NodeMemory::is_ready, this)) ||
       std::ranges::any_of(held_back_, [&](const auto& entry) { return can_go_on(entry.second); });
-  Time way_clear = kNever;
-  for (const GivingWay& waiting : giving_way_) way_clear = std::min(way_clear, end_of(waiting));
   return has_news ? Time()
-                  : std::min({io_holds_.next_deadline(), prover_.next_deadline(), way_clear,
+                  : std::min({io_holds_.next_deadline(), prover_.next_deadline(),
                               delayed_.empty() ? kNever : delayed_.begin()->first});
 }
 
 bool NodeMemory::poll() {
   io_holds_.poll();
   follow_drops();
-  const bool gave_way = stop_giving_way();
   const bool proved = prover_.poll();
   while (!delayed_.empty() && delayed_.begin()->first <= wiring_.now()) {
     const Site site = locate({.cookie = delayed_.extract(delayed_.begin()).value().second});
@@ -482,8 +456,7 @@ bool NodeMemory::poll() {
   });
   const bool looked = io_holds_.stale_copies().poll();
   const bool mapped = map_fillings(std::bind_front(&NodeMemory::is_ready, this));
-  const bool worked =
-      revival_.poll() || gave_way || proved || looked || mapped || woken > 0 || !execs_to_start_.empty();
+  const bool worked = revival_.poll() || proved || looked || mapped || woken > 0 || !execs_to_start_.empty();
   for (const Fault& fault : std::exchange(execs_to_start_, {})) start_remote_exec(fault);
   if (!std::exchange(deaths_settled_, false)) return worked;
   awaiting_deaths_ = false;
@@ -520,7 +493,6 @@ void NodeMemory::end() {
   execs_to_start_.clear();
   held_back_.clear();
   delayed_.clear();
-  giving_way_.clear();
   fillings_.clear();
   dropping_.clear();
   threads_.clear();

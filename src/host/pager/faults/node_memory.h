@@ -94,16 +94,6 @@ class NodeMemory final : public pages::Memory {
     uint64_t address = 0;
   };
 
-  // See Cache::gives_way_until.
-  struct GivingWay {
-    pages::Fault fault;
-    uint64_t address = 0;
-    Time until;
-  };
-
-  Time end_of(const GivingWay& waiting) const;
-  bool stop_giving_way();
-  void report(const pages::Fault& fault, Space& space, uint64_t address);
   bool waits_its_turn(const pages::Fault& fault);
   std::optional<HeldLock> lock_to_free(const pages::Fault& fault, uint64_t address) const;
   bool is_update(const Thread& thread, const pages::Fault& fault, Space& space, uint64_t address);
@@ -155,7 +145,6 @@ class NodeMemory final : public pages::Memory {
   IoHolds io_holds_;
   absl::btree_map<std::pair<uint32_t, uint64_t>, HeldBack> held_back_;  // by thread and cookie
   std::vector<Filling> fillings_;
-  std::vector<GivingWay> giving_way_;
   UnlockWatch unlocks_{wiring_, segments_};
   LockTurns lock_turns_;
   SavedPages saved_pages_;
