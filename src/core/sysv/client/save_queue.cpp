@@ -1,7 +1,5 @@
 #include "sysv/client/save_queue.h"
 
-#include <sys/ipc.h>
-
 #include <algorithm>
 
 #include "sysv/rules.h"
@@ -27,18 +25,8 @@ absl::flat_hash_set<CallId> SaveQueue::calls() const {
   return all;
 }
 
-// A receiver that waits for the first message that fits gets the same one if it comes before the senders.
 bool SaveQueue::is_in_the_way_of(const Invoke& invoke) const {
-  const auto line = lines_.find(object_of(invoke));
-  if (line == lines_.end() || std::holds_alternative<Get>(invoke.request)) return false;
-  const auto* receive = std::get_if<Receive>(&invoke.request);
-  return receive == nullptr || receive->type < 0 || (receive->flags & IPC_NOWAIT) != 0 ||
-         !std::ranges::all_of(
-             line->second,
-             [](const Parked& parked) {
-               const auto* send = std::get_if<Send>(&parked.invoke.request);
-               return send != nullptr && (send->flags & IPC_NOWAIT) == 0;
-             });
+  return lines_.contains(object_of(invoke)) && !std::holds_alternative<Get>(invoke.request);
 }
 
 SaveQueue::Place SaveQueue::place_of(const Invoke& invoke) { return {object_of(invoke), invoke.id}; }
