@@ -358,7 +358,7 @@ void NodeMemory::fill_zeros(SegmentId segment, PageRange range) { segments_.file
 void NodeMemory::drop(SegmentId segment, PageRange range) {
   segments_.file(segment).punch(range);
   io_holds_.on_dropped(segment, range, io_holds_.folios());
-  for (Space* space : segments_.users(segment)) space->on_dropped(segment, range);
+  for (Space* space : spaces_.writers().near(segment, range.first)) space->on_dropped(segment, range);
   futexes_.on_dropped(segment, range);
 }
 
@@ -478,13 +478,12 @@ void NodeMemory::sweep() {
   revival_.sweep();
   silence_.sweep(wiring_.now());
 
-  absl::erase_if(threads_, [&](const auto& entry) {
-    if (wiring_.server->has_thread(static_cast<pid_t>(entry.first))) return false;
-    wiring_.cache->forget_thread(entry.first);
-    unlocks_.forget(entry.first);
-    prover_.forget(entry.first);
-    return true;
-  });
+  for (const uint32_t thread : rounds_.next(threads_)) {
+    if (wiring_.server->has_thread(static_cast<pid_t>(thread)) || threads_.erase(thread) == 0) continue;
+    wiring_.cache->forget_thread(thread);
+    unlocks_.forget(thread);
+    prover_.forget(thread);
+  }
 }
 
 void NodeMemory::end() {

@@ -155,6 +155,7 @@ class NodeMemory final : public pages::Memory {
   Prover prover_{wiring_, std::bind_front(&NodeMemory::on_proof, this)};
   pages::Prospect prospect_;  // of the fault that the cache is being told of
   absl::flat_hash_map<uint32_t, Thread> threads_;
+  Rounds<uint32_t> rounds_;
   absl::flat_hash_map<pages::SegmentId, unsigned> loads_to_read_;  // see is_update
   std::list<Dropping> dropping_;
   std::string peeked_;
