@@ -77,7 +77,8 @@ void Prover::equip(Thread& thread, HostThread host) {
     if (other.tools != nullptr) equipped.push_back(&other);
   }
   if (equipped.size() >= kMostTools) {
-    std::ranges::nth_element(equipped, equipped.begin() + kMostTools - 1, std::greater(), &Thread::last_proof);
+    std::ranges::nth_element(equipped, equipped.begin() + kMostTools - 1, std::greater(),
+                             &Thread::last_proof);
     for (Thread* idle : std::span(equipped).subspan(kMostTools - 1)) idle->tools.reset();
   }
   thread.tools.reset(new Tools{{host.process, host.thread}});
