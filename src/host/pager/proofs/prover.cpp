@@ -3,8 +3,6 @@
 #include <csignal>
 #include <cstring>
 
-#include "os/descriptors.h"
-
 namespace keyspan::pager {
 namespace {
 
@@ -12,8 +10,7 @@ using pages::Prospect;
 using x86::ahead::Pace;
 using x86::ahead::Span;
 
-constexpr size_t kMostTools = 256;
-constexpr size_t kMostThreads = 4096;
+constexpr size_t kMostThreads = 256;
 constexpr ptrdiff_t kMostJobsOfAUser = 64;
 constexpr Duration kThreadMemory = 1min;
 constexpr uint64_t kMostStepsOnLoop = Pace::kBriefSteps * 3 / 2;
@@ -63,29 +60,8 @@ x86::ahead::Proof Prover::Tools::prove(const SleepingThread& start, uint64_t add
   return ahead.prove(process, start_of(start), address, effort);
 }
 
-// Each thread costs a descriptor.
-Prover::Prover(Wiring& wiring, Done done)
-    : wiring_(wiring),
-      done_(std::move(done)),
-      most_threads_(std::clamp(os::descriptor_limit() / 16, kMostTools, kMostThreads)),
-      pool_(wiring.loop) {}
-
-// Tools are large. A thread that loses them keeps its pace, or each of its misses would explore anew.
-void Prover::equip(Thread& thread, HostThread host) {
-  std::vector<Thread*> equipped;
-  for (auto& [id, other] : threads_) {
-    if (other.tools != nullptr) equipped.push_back(&other);
-  }
-  if (equipped.size() >= kMostTools) {
-    std::ranges::nth_element(equipped, equipped.begin() + kMostTools - 1, std::greater(),
-                             &Thread::last_proof);
-    for (Thread* idle : std::span(equipped).subspan(kMostTools - 1)) idle->tools.reset();
-  }
-  thread.tools.reset(new Tools{{host.process, host.thread}});
-}
-
 void Prover::prove(const pages::Fault& fault, Space& space, HostThread host, uid_t user, uint64_t address) {
-  if (threads_.size() >= most_threads_ && !threads_.contains(fault.thread))
+  if (threads_.size() >= kMostThreads && !threads_.contains(fault.thread))
     threads_.erase(
         std::ranges::min_element(threads_, {}, [](const auto& entry) { return entry.second.last_miss; }));
   Thread& thread = threads_[fault.thread];
@@ -107,7 +83,6 @@ void Prover::prove(const pages::Fault& fault, Space& space, HostThread host, uid
   if (!plan || is_stalled || std::ranges::count(jobs_, user, &Job::user) >= kMostJobsOfAUser)
     return done_(fault, Prospect());
 
-  thread.last_proof = thread.last_miss;
   std::vector<Mapping> segments = space.layout().runs();
   if (plan->brief && thread.tools != nullptr) {
     x86::ahead::Effort effort = plan->effort;
@@ -121,7 +96,7 @@ void Prover::prove(const pages::Fault& fault, Space& space, HostThread host, uid
     }
   }
 
-  if (thread.tools == nullptr) equip(thread, host);
+  if (thread.tools == nullptr) thread.tools.reset(new Tools{{host.process, host.thread}});
   thread.tools->process.check_mappings(is_alone(*start));
   const std::shared_ptr<Job> job(new Job{fault, space.id(), user, wiring_.now() + kPatience, *start,
                                          std::move(segments), std::move(thread.tools)});

@@ -21,7 +21,7 @@ class Prover {
   // There is no prospect if the thread has left its fault meanwhile.
   using Done = std::function<void(const pages::Fault&, std::optional<pages::Prospect>)>;
 
-  Prover(Wiring& wiring, Done done);
+  Prover(Wiring& wiring, Done done) : wiring_(wiring), done_(std::move(done)), pool_(wiring.loop) {}
 
   // Calls `done`, now or within kPatience, unless the thread faults again first.
   void prove(const pages::Fault& fault, Space& space, HostThread host, uid_t user, uint64_t address);
@@ -54,7 +54,6 @@ class Prover {
     x86::ahead::Pace pace;
     std::unique_ptr<Tools> tools;  // lent to its job
     Time last_miss;
-    Time last_proof;
   };
 
   struct Job {
@@ -71,7 +70,6 @@ class Prover {
     std::atomic<bool> done = false;
   };
 
-  void equip(Thread& thread, HostThread host);
   bool has_slept(uint32_t id, const SleepingThread& start);
   pages::Prospect accept(Thread& thread, const x86::ahead::Proof& proof, std::span<const Mapping> segments);
   pages::Prospect accept(Job& job, bool is_valid);
@@ -79,7 +77,6 @@ class Prover {
 
   Wiring& wiring_;
   Done done_;
-  const size_t most_threads_;
   absl::flat_hash_map<uint32_t, Thread> threads_;
   std::vector<std::shared_ptr<Job>> jobs_;
   DetachedPool pool_;
