@@ -35,6 +35,12 @@ class LapSurvey {
   LapSurvey(View& view, const FlowGraph& graph, int loop, bool framed)
       : view_(view), graph_(graph), loop_(loop), head_(graph.loops[loop].head), framed_(framed) {
     Terms terms;
+    // There may be too many slots to follow, and those that are tested are usually loaded last.
+    for (size_t i = graph.loops[loop].nodes.size(); i-- > 0;) {
+      const Op& op = *graph.nodes[graph.loops[loop].nodes[i]].op;
+      if (op.loads && op.base == kRsp && op.what != Do::Other && op.what < Do::LaneMove)
+        slots_.try_emplace({op.base, op.displacement}, kFirstSlot + slots_.size());
+    }
     for (int i = 0; i < kVariables; ++i) terms[i] = unchanged(i);
     terms[kLeft] = terms[kRight] = kData;
     pass(head_, terms);
@@ -148,7 +154,7 @@ class LapSurvey {
     }
     if (const int slot = op.stores ? variable(op, {Arg::Memory}, terms) : kNoVariable; slot != kNoVariable)
       terms[slot] = value;
-    else
+    else if (op.base != kRsp || op.index != kNoRegister || terms[kRsp] != unchanged(kRsp))
       uses_pointers_ |= (op.stores && (op.base & op.index) != kNoRegister) || op.what == Do::RepStore ||
                         op.what == Do::RepMove;
     for (unsigned bits = op.generals_written; bits != 0; bits &= bits - 1)
