@@ -108,6 +108,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [Threads and variables at hot pages](decisions/threads-and-variables-at-hot-pages.md)
 - [Working sets](decisions/working-sets.md)
 - [Proving what a thread will write](decisions/proving-a-loops-writes.md)
+- [Cheaper proofs, and summaries of loops](decisions/summaries-of-loops.md)
 - [Reserved pages: the road not taken](decisions/reserved-pages.md)
 - [Reading a model at random](decisions/random-reads.md)
 
@@ -181,6 +182,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [Time to an image on one machine](measurements/time-to-an-image.md)
 - [What each predictor gives](measurements/predictors.md)
 - [What holding calls and exits costs](measurements/cost-of-the-holds.md)
+- [Where the time of untuned programs goes](measurements/irregular-programs.md)
 - [What proofs, sparing and three hops gained together](measurements/proofs-and-three-hops.md)
 - [The customer's load with servers and real locks](measurements/requests-and-locks.md)
 - [The floor of a held call](measurements/floor-of-a-held-call.md)
@@ -484,6 +486,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [spin-lock-out-of-order](bugs/spin-lock-out-of-order.md) | A spin lock behind a global pointer no longer passed in order |
 | [spread-output](bugs/spread-output.md) | A spread worker's output came late, torn or not at all |
 | [stack-flag-fools-proof](bugs/stack-flag-fools-proof.md) | A stop flag on the stack was taken for a constant, so a crash lost pages that a loop never reached |
+| [summaries-trusted-too-much](bugs/summaries-trusted-too-much.md) | Summaries of loops assumed what legal C can break, and a crash lost released pages |
 | [stale-after-accept-loss](bugs/stale-after-accept-loss.md) | A node that was behind with the map read old data after a recovery |
 | [stale-call-follows-claim](bugs/stale-call-follows-claim.md) | A slow agent carried out a stopped thread's call |
 | [stale-id-starves-creation](bugs/stale-id-starves-creation.md) | Calls on a removed id kept a creation from ever running |

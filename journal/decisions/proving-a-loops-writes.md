@@ -1,5 +1,7 @@
 # Proving what a thread will write
 
+[A later entry](summaries-of-loops.md) moves brief proofs to the loop and gets past searches. The rule on a frame's slots below [was wrong](../bugs/summaries-trusted-too-much.md).
+
 ## Problem
 A crash loses every page that its node may write, so a guess may not take the right to write data ([why](guesses-and-other-nodes-data.md)).
 Each release gives all rights back. A stencil that waits for each page in each step ran 82 to 457 times slower than on the kernel.
