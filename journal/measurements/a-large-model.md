@@ -25,4 +25,4 @@ Repair ended 3.2, 3.6 and 4.1 s after the crash, of which the lease is 3. The ag
 ## Tried and left
 Faults on fresh blocks were 40% of the agents' time in the load. In a probe, a fresh page cost 2.5 to 2.8 µs, 1.9 to 2.4 after `MADV_POPULATE_WRITE`, and 0.4 to 13 with huge pages. The first is too little, and the second depends on the host, as [it did before](cost-of-a-save.md).
 
-All 8 nodes did not read the whole model at once, and none crashed during a rewrite.
+All 8 nodes did not read the whole model at once, and none crashed during a rewrite. The run with small caches was not repeated after the change to restarts.

@@ -82,7 +82,7 @@ They gained 9 to 15% above, 19% in a first fill, 5% in a first read, and lost 3%
 It had also refused a server's session tickets, which only a test of `keyspan doctor` showed.
 
 ## The floor
-`save-floor` has only the work that no strict save can avoid: opening, the writer's faults, protecting, one copy, the cipher and TCP. Each writer has two threads of its own, and there is no agent. These are from the same runs.
+`save-floor` has only the work that no strict save can avoid: opening, the writer's faults, protecting, one copy, the cipher and TCP. Each writer has two threads of its own, and there is no agent. These are from the same runs, when it still ciphered with our own records.
 
 | Writers | Floor, GB/s in all | Its µs of processor time a page | Keyspan, GB/s in all | Its agents' µs, with polling |
 |---|---|---|---|---|
@@ -100,6 +100,12 @@ The floor's time includes its writers'. For one writer it is no floor, since Key
 
 **`pipeline` is not bound by bytes.** Each gather takes each of four locks twice, so a hold had 3 ms where the goal allows 1. A trace gave 0.3 ms from the lock's answer to the next fault, 0.4 to stop the thread, 0.45 for its visit to the ring, and 0.3 until its unlock arrived.
 Those 1.5 ms alone are 3.6 times the kernel's time. Two calls in five also waited about 2 ms for saves.
+
+**PSRDADA misses its goal of 5.** It moved 1 GB through eight buffers of 4 MB in 6.8, 7.5 and 7.8 s, against 8.9, 9.1 and 9.6 before this round and the work on pinned pages. The kernel took 0.53 to 0.63. These took turns on four busy cores, and it was never timed on idle ones.
+In a traced run of 5.1 s, a buffer took the writer 20 ms. About 5 were its own reading, copying and faults, 3 its release's saves, and 4 the rights to its four pieces. Most of the rest was two or three misses on the ring's header, and two calls. The first two parts alone are 3.5 times the kernel's time.
+
+**The writer's loop** spends a quarter of its time in page tables, in a profile of one node's ranks on busy cores. It can also wait for a mapping worker before it protects the extent behind.
+Putting that off for 400 µs halved those waits, from 73-92 ms to 28-48 in runs of 3 s. That did not show in the time, and was dropped. Protecting and counting on a worker was not tried.
 
 Sending a small save to the whole chain at once would save a hop for writers that do not head their shard. It was not built: a repeated `Return` would
 have to be harmless, for one hop in twelve.
