@@ -189,6 +189,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [4,000 processes on 8 nodes](measurements/thousands-of-processes.md)
 - [Checking the promises after the holds](measurements/checking-the-holds.md)
 - [Checking the promises without inquiries](measurements/checking-three-hops.md)
+- [Checking the promises about shared memory](measurements/checking-the-page-path.md)
 
 ## Bugs
 
