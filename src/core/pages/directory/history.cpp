@@ -1,15 +1,6 @@
 #include "pages/directory/history.h"
 
 namespace keyspan::pages {
-namespace {
-
-template <class Key>
-void remove_from_all(absl::btree_map<Key, PageSet>& sets, const PageSet& pages) {
-  for (auto& [key, set] : sets) set -= pages;
-  absl::erase_if(sets, [](const auto& entry) { return entry.second.none(); });
-}
-
-}  // namespace
 
 PageSet History::written() const {
   PageSet pages;
@@ -25,24 +16,8 @@ PageSet History::written_by_others(NodeId node) const {
   return pages;
 }
 
-PageSet History::safe_to_guess(SegmentId segment, NodeId node, const Lock& lock) const {
-  if (!is_lazy(segment)) return PageSet::all() - written();
-  PageSet pages = PageSet::all() - written_by_others(node);
-  for (const auto& [guard, guarded] : locks_) {
-    if (guard.overlaps(lock)) pages |= guarded;
-  }
-  return pages;
-}
-
-PageSet History::handed_on_with(const PageSet& faulted) const {
-  PageSet pages;
-  for (const auto& [writer, written] : last_writers_) {
-    const PageSet passing = written & handed_again_;
-    (faulted & passing & passing.successors()).for_each([&](unsigned place) {
-      pages |= PageSet::span(place, passing.run_end(place));
-    });
-  }
-  return pages;
+PageSet History::safe_to_guess(SegmentId segment, NodeId node) const {
+  return PageSet::all() - (is_lazy(segment) ? written_by_others(node) : written());
 }
 
 Provenance History::on_grant(const Origin& to, const PageSet& pages, Access access) {
@@ -60,28 +35,16 @@ Provenance History::on_grant(const Origin& to, const PageSet& pages, Access acce
   return provenance;
 }
 
-void History::on_write(const PageSet& pages, NodeId writer, const Lock& lock, bool released) {
+void History::on_write(const PageSet& pages, NodeId writer) {
   if (pages.none()) return;
-  const PageSet taken = pages & written_by_others(writer);
-  const PageSet settled = released ? (pages - taken) & stayed_ : PageSet();
-  const PageSet handed = ((pages & handed_) | taken) - settled;
-  const PageSet again = ((pages & handed_again_) | (taken & handed_)) - settled;
-  const PageSet stayed = (released ? pages : pages & stayed_) - taken;
   on_zeroed(pages);
-  handed_ |= handed;
-  handed_again_ |= again;
-  stayed_ |= stayed;
   last_writers_[writer] |= pages;
-  if (lock.semaphores != 0) locks_[lock] |= pages;
 }
 
 void History::on_zeroed(const PageSet& pages) {
-  remove_from_all(last_writers_, pages);
-  remove_from_all(locks_, pages);
+  for (auto& [writer, written] : last_writers_) written -= pages;
+  absl::erase_if(last_writers_, [](const auto& entry) { return entry.second.none(); });
   shared_ -= pages;
-  handed_ -= pages;
-  handed_again_ -= pages;
-  stayed_ -= pages;
   for (auto& [origin, absence] : absent_) {
     absence.changed_once = (absence.changed_once - pages) | (absence.unchanged & pages);
     absence.unchanged -= pages;

@@ -13,18 +13,13 @@ class History {
   PageSet written() const;
   PageSet written_by_others(NodeId node) const;
 
-  // Pages that hold nobody's data. In a lazy segment, also those that hold this node's, or that were last
-  // written under `lock`.
-  PageSet safe_to_guess(SegmentId segment, NodeId node, const Lock& lock) const;
-
-  // The rest of each run that passes whole from writer to writer, as a pool's buffers do, from where a thread
-  // has `faulted` to write it. A run's first page may be shared with what lies before it, and names nothing.
-  PageSet handed_on_with(const PageSet& faulted) const;
+  // Pages that hold nobody's data. In a lazy segment, also those that hold this node's.
+  PageSet safe_to_guess(SegmentId segment, NodeId node) const;
 
   Provenance on_grant(const Origin& to, const PageSet& pages, Access access);
 
   // kNoNode stands for a writer that is not known.
-  void on_write(const PageSet& pages, NodeId writer, const Lock& lock = {}, bool released = false);
+  void on_write(const PageSet& pages, NodeId writer);
   void on_zeroed(const PageSet& pages);
   void on_drop(const Origin& from, const PageSet& pages, const PageSet& subscribed);
   void unsubscribe_all(const PageSet& pages);
@@ -35,7 +30,7 @@ class History {
 
   bool blank() const { return last_writers_.empty(); }
 
-  KS_FIELDS(last_writers_, locks_, shared_, handed_, handed_again_, stayed_, absent_)
+  KS_FIELDS(last_writers_, shared_, absent_)
 
  private:
   // Pages that a node has dropped.
@@ -49,11 +44,7 @@ class History {
   };
 
   absl::btree_map<NodeId, PageSet> last_writers_;  // of each page that may hold anyone's data, zeros included
-  absl::btree_map<Lock, PageSet> locks_;           // under which pages were last written
   PageSet shared_;                                 // given to another node since they were last written
-  PageSet handed_;                                 // written over another node's data
-  PageSet handed_again_;                           // for the second time
-  PageSet stayed_;  // released once by that writer since; a second time ends both
   absl::btree_map<Origin, Absence> absent_;
 };
 

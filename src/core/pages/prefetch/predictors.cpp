@@ -93,7 +93,7 @@ void Predictors::ask_ahead(const Fault& fault, const Prediction& prediction) {
   if (scan != nullptr && !guess(fault.thread, *scan) &&
       std::ranges::find(hungry_, fault.thread) == hungry_.end())
     hungry_.push_back(fault.thread);
-  requests_.send(working_sets_.lock_of(fault.thread));
+  requests_.send();
   if (thread.at_random) fetch_in_bulk();
   if (fault.access == Access::Write && place == 0 && is_lazy(fault.segment))
     write_behind(thread, fault, foreseen);

@@ -60,7 +60,7 @@ void Prefetcher::wake(uint32_t id) {
   threads_[id].slept = true;
   const Forecast forecast = working_sets_.outlook(id).forecast;
   plan(id, threads_[id].only_releases ? forecast.reads() : forecast);
-  requests_.send(working_sets_.lock_of(id));
+  requests_.send();
 }
 
 void Prefetcher::end_call(uint32_t id, bool succeeded) {
@@ -68,7 +68,7 @@ void Prefetcher::end_call(uint32_t id, bool succeeded) {
   cancel_timers(id);
   if (!succeeded) return releaser_.give_back_unused(id);
   plan(id, threads_[id].only_releases ? forecast.reads() : forecast);
-  requests_.send(working_sets_.lock_of(id));
+  requests_.send();
 }
 
 void Prefetcher::plan(uint32_t id, const Forecast& forecast) {
@@ -153,7 +153,7 @@ void Prefetcher::tick() {
       KS_PROBE("pages: write rights are asked for just in time");
       const Footprint pages = std::exchange(timer == AskLate ? thread.late : thread.writes, {});
       ask(id, pages - trail.used().written(), timer == AskLate ? Basis::Late : Basis::Expected);
-      requests_.send(working_sets_.lock_of(id));
+      requests_.send();
     } else if (!trail.has_written()) {
       KS_PROBE("pages: write rights that came too early are given back");
       set_timer(id, AskLate, kNever);

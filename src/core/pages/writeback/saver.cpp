@@ -104,11 +104,8 @@ void Saver::flush(const Holding& holding, const PageSet& pages) {
   write_backs_due_ = std::min(write_backs_due_, now);
 }
 
-void Saver::flush_promptly(const Holding& holding, const PageSet& pages, const Lock& lock) {
-  const bool alone = !write_backs_.contains(holding.id);
+void Saver::flush_promptly(const Holding& holding, const PageSet& pages, const Lock&) {
   flush(holding, pages);
-  write_backs_.at(holding.id).released = true;
-  write_backs_.at(holding.id).lock = alone ? lock : Lock();
   if (pages.count() <= kMostPromptPages) prompt_.push_back(holding.id);
 }
 
@@ -233,10 +230,6 @@ Busy Saver::give_back(Holding& holding, const PageSet& save, const PageSet& drop
   Departure departure = holdings_.give_up(holding, save - busy.pages, drop - busy.pages);
   Return& returned = departure.returned;
   auto write_back = write_backs_.find(holding.id);
-  if (write_back != write_backs_.end() && write_back->second.save.covers(returned.changed)) {
-    returned.lock = write_back->second.lock;
-    returned.released = write_back->second.released;
-  }
   returned.subscribed = sharing_.on_return(returned, reason == Leaving::Reason::Recalled);
   if ((returned.rights | returned.dropped).any()) {
     writers_.for_each_writer(holding.id, [&](uint32_t process, const PageSet& pages) {

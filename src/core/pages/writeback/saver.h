@@ -88,8 +88,6 @@ class Saver {
     PageSet save;
     PageSet drop;       // of which no copy is to be kept
     PageSet withdrawn;  // to be saved as well, if they are granted
-    Lock lock;
-    bool released = false;
     Outbox::Ticket ticket = 0;
     Time since;
     bool met_busy = false;
