@@ -83,7 +83,14 @@ void Prefetcher::plan(uint32_t id, const Forecast& forecast) {
     thread.writes |= writes;
     set_timer(id, AskToWrite, now + forecast.writes_after - lead());
   }
-  if (!forecast.expected.empty()) give_up_after(id, forecast.writes_after);
+  if (!forecast.late.empty()) {
+    thread.late |= forecast.late;
+    // The other node may be behind, and taking the page before its turn would cost two more waits.
+    if (forecast.late_after > 2 * lead())
+      set_timer(id, AskLate,
+                std::min(thread.due[AskLate], now + forecast.late_after - forecast.late_after / 8 - lead()));
+  }
+  if (!forecast.expected.empty() || !forecast.late.empty()) give_up_after(id, forecast.writes_after);
 }
 
 void Prefetcher::give_up_after(uint32_t id, Duration delay) {
@@ -110,7 +117,7 @@ void Prefetcher::on_fault(const Fault& fault, bool missed, const Forecast& forec
        next != parts.end() && left-- > 0 && requests_.has_room(fault.access); ++next) {
     const auto& [extent, part] = *next;
     const PageSet pages =
-        part.with(fault.access) - trail.used().in(extent).with(fault.access);
+        part.with(fault.access) - trail.used().in(extent).with(fault.access) - thread.late.in(extent).used;
     requests_.add(fault.thread, extent, pages, fault.access, Basis::Guessed);
   }
 }
@@ -122,7 +129,7 @@ void Prefetcher::set_timer(uint32_t id, Timer timer, Time due) {
 }
 
 void Prefetcher::cancel_timers(uint32_t id) {
-  for (const Timer timer : {AskToWrite, GiveUp}) set_timer(id, timer, kNever);
+  for (const Timer timer : {AskToWrite, AskLate, GiveUp}) set_timer(id, timer, kNever);
 }
 
 void Prefetcher::withdraw_lapsed(Time now) {
@@ -144,11 +151,12 @@ void Prefetcher::tick() {
     const Trail& trail = working_sets_.trail(id);
     if (timer != GiveUp) {
       KS_PROBE("pages: write rights are asked for just in time");
-      const Footprint pages = std::exchange(thread.writes, {});
-      ask(id, pages - trail.used().written(), Basis::Expected);
+      const Footprint pages = std::exchange(timer == AskLate ? thread.late : thread.writes, {});
+      ask(id, pages - trail.used().written(), timer == AskLate ? Basis::Late : Basis::Expected);
       requests_.send();
     } else if (!trail.has_written()) {
       KS_PROBE("pages: write rights that came too early are given back");
+      set_timer(id, AskLate, kNever);
       releaser_.give_back_unused(id);
     }
   }

@@ -39,14 +39,15 @@ class Prefetcher {
   void tick();
 
  private:
-  enum Timer : uint8_t { AskToWrite, GiveUp, kTimers };
+  enum Timer : uint8_t { AskToWrite, AskLate, GiveUp, kTimers };
 
   struct Thread {
     bool exposed = false;
     bool only_releases = false;  // its call does, and so must leave what it has released safe
     bool slept = false;
     Footprint writes;  // to ask for at AskToWrite
-    std::array<Time, kTimers> due{kNever, kNever};
+    Footprint late;
+    std::array<Time, kTimers> due{kNever, kNever, kNever};
   };
 
   Duration lead() const { return 2 * wait_; }

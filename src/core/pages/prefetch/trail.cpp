@@ -152,8 +152,8 @@ Trail::Sample Trail::sample_since(const Start* start) const {
     const bool contested =
         use.foreign.any() && beside.run_around(use.foreign.next(0)).count() <= kMostContested;
     if (contested && is_late) {
-      sample.pages.add(use.extent, use.pages - use.foreign, use.access);
-      continue;
+      if (sample.late.empty()) sample.late_after = use.after - after;
+      sample.late.add(use.extent, use.foreign - sample.pages.in(use.extent).written, Access::Write);
     }
     const PageSet others = contested ? PageSet() : use.foreign - own_run.in(use.extent).written;
     sample.pages.add(use.extent, use.pages - others, use.access);

@@ -26,6 +26,8 @@ class Trail {
   // The pages that came after some moment of the interval.
   struct Sample {
     Footprint pages;
+    Footprint late;  // single pages that other nodes write too, and that were first needed well after it
+    Duration late_after{};
     Duration writes_after{};  // the first
   };
 
@@ -70,8 +72,7 @@ class Trail {
   std::vector<SegmentRange> unreached() const;
 
   // Runs that were written over other nodes' data count as only read, except the one that `start` began.
-  // Nothing else says that they are this thread's to write next time. A page that another node needs
-  // earlier in the interval is left out.
+  // Nothing else says that they are this thread's to write next time.
   Sample sample_since(const Start* start) const;
 
  private:

@@ -58,6 +58,8 @@ void WorkingSets::train(Entry& entry, Trail::Sample sample) {
   entry.expected = std::move(expected);
   entry.twice = sample.pages & entry.once;
   entry.once = std::move(sample.pages);
+  entry.late = sample.late & entry.expected;
+  entry.late_after = sample.late_after;
   entry.writes_after = sample.writes_after;
 }
 
@@ -128,11 +130,12 @@ WorkingSets::Entry* WorkingSets::entry_of_call(const Thread& thread) {
 
 Forecast WorkingSets::forecast_of(const Entry& entry) {
   if (entry.samples < 2) return {};
-  return {entry.expected, {}, entry.writes_after};
+  return {entry.expected - entry.late, {}, entry.late, entry.late_after, entry.writes_after};
 }
 
 void WorkingSets::adopt(Trail& trail, const Entry& entry, const Forecast& forecast) {
   trail.foresee(forecast.expected, entry.trust > 0);
+  trail.foresee(forecast.late, entry.trust > 0);
 }
 
 WorkingSets::Outlook WorkingSets::outlook(uint32_t id) {

@@ -16,6 +16,8 @@ namespace keyspan::pages {
 struct Forecast {
   Footprint expected;  // it has used these on this cue each of the last few times
   Footprint guessed;   // on weaker evidence
+  Footprint late;      // expected, but another node probably needs them first
+  Duration late_after{};
   Duration writes_after{};  // the cue, as a rule
 
   // The same, with no write right in it.
@@ -78,6 +80,8 @@ class WorkingSets {
     Footprint once;  // the last sample
     Footprint twice;
     Footprint expected;
+    Footprint late;
+    Duration late_after{};
     Duration writes_after{};
 
     // A trusted forecast is mapped whole, so its samples say nothing. It is checked ever more rarely.
