@@ -59,10 +59,6 @@ void History::on_drop(const Origin& from, const PageSet& pages, const PageSet& s
   absence.subscribed |= subscribed & pages;
 }
 
-void History::unsubscribe_all(const PageSet& pages) {
-  for (auto& [origin, absence] : absent_) absence.subscribed -= pages;
-}
-
 std::vector<std::pair<Origin, PageSet>> History::pushes_due() const {
   std::vector<std::pair<Origin, PageSet>> due;
   for (const auto& [origin, absence] : absent_) {

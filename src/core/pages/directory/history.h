@@ -22,7 +22,6 @@ class History {
   void on_write(const PageSet& pages, NodeId writer);
   void on_zeroed(const PageSet& pages);
   void on_drop(const Origin& from, const PageSet& pages, const PageSet& subscribed);
-  void unsubscribe_all(const PageSet& pages);
   void expel(const Origin& origin) { absent_.erase(origin); }
 
   // The subscribers whose pages have changed.

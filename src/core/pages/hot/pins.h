@@ -18,6 +18,9 @@ class Pins {
   void confirm(const Fault& fault, Time now) { pins_[{fault.segment, fault.page}].confirmed = now; }
   void on_result(const Fault& fault, const RemoteExecResult& result, Time now);
 
+  // Those of the pinned `pages` that the node fetches for its loads.
+  PageSet copied(const ExtentId& extent, const PageSet& pages) const;
+
   // Whether a fault on a pinned page is to fetch a copy.
   bool take_copy(const Fault& fault);
 

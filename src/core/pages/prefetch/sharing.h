@@ -48,6 +48,7 @@ class Sharing {
 
   // Pages that other nodes have taken from this one.
   PageSet moving(const ExtentId& extent) const { return in(extent).moving; }
+  PageSet used(const ExtentId& extent) const { return in(extent).used; }
   PageSet pushed(const ExtentId& extent) const { return in(extent).pushed; }
   PageSet migratory(const ExtentId& extent) const { return in(extent).migratory; }
 

@@ -18,13 +18,14 @@ constexpr Duration kEvictionRetry = 10ms;
 }  // namespace
 
 Saver::Saver(const CacheOptions& options, const Clock& clock, Memory& memory, Holdings& holdings,
-             DwellTimes& holds, Outbox& outbox, Sharing& sharing, CacheStats& stats)
+             DwellTimes& holds, Outbox& outbox, Sharing& sharing, const Pins& pins, CacheStats& stats)
     : options_(options),
       clock_(clock),
       holdings_(holdings),
       holds_(holds),
       outbox_(outbox),
       sharing_(sharing),
+      pins_(pins),
       stats_(stats),
       quiet_(options.quiet, memory),
       private_runs_(options, memory, holdings, sharing),
@@ -230,7 +231,9 @@ Busy Saver::give_back(Holding& holding, const PageSet& save, const PageSet& drop
   Departure departure = holdings_.give_up(holding, save - busy.pages, drop - busy.pages);
   Return& returned = departure.returned;
   auto write_back = write_backs_.find(holding.id);
-  returned.subscribed = sharing_.on_return(returned, reason == Leaving::Reason::Recalled);
+  const PageSet pinned = returned.dropped & pins_.in(holding.id);
+  const PageSet copied = pins_.copied(holding.id, pinned & sharing_.used(holding.id));
+  returned.subscribed = (sharing_.on_return(returned, reason == Leaving::Reason::Recalled) - pinned) | copied;
   if ((returned.rights | returned.dropped).any()) {
     writers_.for_each_writer(holding.id, [&](uint32_t process, const PageSet& pages) {
       regains_.on_lost(process, holding.id, pages & returned.rights, reason == Leaving::Reason::Recalled);

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "pages/hot/pins.h"
 #include "pages/cache/holdings.h"
 #include "pages/hot/dwell_times.h"
 #include "pages/prefetch/shared_ends.h"
@@ -18,7 +19,7 @@ namespace keyspan::pages {
 class Saver {
  public:
   Saver(const CacheOptions& options, const Clock& clock, Memory& memory, Holdings& holdings,
-        DwellTimes& holds, Outbox& outbox, Sharing& sharing, CacheStats& stats);
+        DwellTimes& holds, Outbox& outbox, Sharing& sharing, const Pins& pins, CacheStats& stats);
 
   // A request for the holding has been answered.
   void on_answer(const Holding& holding, const PageSet& pages);
@@ -119,6 +120,7 @@ class Saver {
   DwellTimes& holds_;
   Outbox& outbox_;
   Sharing& sharing_;
+  const Pins& pins_;
   CacheStats& stats_;
   QuietWatch quiet_;
   PrivateRuns private_runs_;
