@@ -43,4 +43,4 @@ The node also guesses, from what any of its processes has done, and gives unused
 
 - ahead of a sweep, as many pages as the thread has written in a row, if they hold its own data or nobody's;
 - pages that a thread has written at this point of its loop the last few times;
-- another node's data, if nodes write it in turn: the pages of a lock that the thread holds or has found free the last four times, the rest of a buffer that it has begun to use, or a page that two slabs share.
+- another node's data, if this node has written over others' data there before: the pages of a lock that the thread holds or has found free the last four times, the rest of a buffer that it has begun to use, or a page that two slabs share.

@@ -2,7 +2,7 @@
 // cause: a node that was expelled while it was writing, and has not come back with its memory. In a strict
 // segment it must have tried to write that very page since its last release, or been bound to, unless the
 // page held no data. In a lazy one, it must have tried at some time, or taken the page's lock, unless the
-// page held no other node's data, or was passing from writer to writer. Writers may use a segment of the
+// page held no other node's data, or its node had written it before. Writers may use a segment of the
 // other kind too.
 
 #include <cstring>
@@ -136,7 +136,6 @@ class PageWorkload final : public Workload {
   // Who may have written a page last.
   struct Authors {
     NodeId last = kNoNode;
-    int handovers = 0;
     std::map<const Process*, NodeId> trying;  // or died trying
   };
 
@@ -148,10 +147,8 @@ class PageWorkload final : public Workload {
   bool is_others_data(PageIndex page, NodeId node) const {
     const auto found = authors_.find(page);
     if (found == authors_.end()) return false;
-    const auto& [last, handovers, trying] = found->second;
-    const auto before = authors_.find(page - 1);
-    const bool in_a_passing_run = handovers >= 2 && before != authors_.end() && before->second.handovers >= 2;
-    return !in_a_passing_run && last != kNoNode && last != node &&
+    const auto& [last, trying] = found->second;
+    return last != kNoNode && last != node &&
            std::ranges::count(std::views::values(trying), node) == 0;
   }
 
@@ -195,7 +192,6 @@ class PageWorkload final : public Workload {
     Authors& authors = authors_.at(page);
     authors.trying.erase(&process);
     const NodeId node = process.programs().agent().id();
-    if (authors.last != kNoNode && authors.last != node) ++authors.handovers;
     authors.last = node;
   }
 
@@ -335,7 +331,6 @@ class PageWorkload final : public Workload {
       }
       const bool guessed = writer.at_risk.contains(page) || writer.bound.is_habitual(page);
       const bool in_turn =
-          (guarded_.contains(page) && lockers_.contains(other)) ||
           std::ranges::any_of(writers_, [&](const auto& entry) {
             return entry.first->programs().incarnation() == incarnation && entry.second.ever.contains(page);
           });
@@ -381,7 +376,6 @@ class PageWorkload final : public Workload {
       co_await publish(process, segment, operate(set_, op(0, 1, SEM_UNDO)));
       co_await lock(process);
       for (PageIndex page = page_count_ - std::min<PageIndex>(page_count_, 3); page < page_count_; ++page) {
-        guarded_.insert(page);
         co_await touch(process, segment, page, Access::Write);
       }
       co_await publish(process, segment, operate(set_, op(1, -1, SEM_UNDO)));
@@ -391,7 +385,6 @@ class PageWorkload final : public Workload {
 
   Task lock(Process& process) {
     const Ops exclude{op(1, 0), op(1, 1, SEM_UNDO)};
-    lockers_.insert(&process);
     const sysv::Result locked = co_await process.call(operate(set_, exclude));
     if (locked.value != 0) unexpected(process, "pages: a lock", locked);
   }
@@ -401,7 +394,6 @@ class PageWorkload final : public Workload {
     for (int left = random_.between(4, 24); left > 0 && carries_on(); --left) {
       const PageIndex page = random_.below(3) * (page_count_ / 3);
       co_await lock(process);
-      guarded_.insert(page);
       co_await count(process, segment, page, random_.percent(90));
       co_await publish(process, segment, operate(set_, op(1, -1, SEM_UNDO)));
       co_await process.sleep(random_.spread(10us, 30ms));
@@ -455,8 +447,6 @@ class PageWorkload final : public Workload {
   std::map<PageIndex, Counter> counters_;
   std::map<PageIndex, Authors> authors_;
   std::map<const Process*, Writer> writers_;
-  std::set<const Process*> lockers_;
-  std::set<PageIndex> guarded_;
   Instant last_return_{};  // an access that began before a hand-back may still fail
 };
 

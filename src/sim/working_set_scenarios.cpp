@@ -123,7 +123,7 @@ Task hand_over(Job& s, Process& process, int32_t queue, int side) {
   }
 }
 
-// The save takes three hops, the sender's summons two, and the message three or four. The copy comes
+// The save takes three hops, and the message three or four. The copy comes
 // meanwhile, and the next rights nearly.
 void write_send_and_read_take_ten_hops(Simulation& sim) {
   Job s(sim);
@@ -213,8 +213,7 @@ Task step(Job& s, Process& process, const Stencil& plan, int rank) {
   }
 }
 
-// Six for the shared page unless the work hides them, three to save the halos, rank 0's calls, and two
-// for the last arrival's summons.
+// Six for the shared page unless the work hides them, three to save the halos, and rank 0's calls.
 void stencil_step_waits_for_one_page(Simulation& sim) {
   Job s(sim);
   Random& random = sim.random();

@@ -101,16 +101,16 @@ WorkingSets::Ending WorkingSets::begin_call(const SyncCall& call, Time now) {
   thread.trail.end(now);
   train_starts(thread);
   if (call.unlocks(thread.call)) {
-    ending = {call.lock(), thread.trail.used()};
+    ending = {true, thread.trail.used()};
     train_lock(get(lock_cue(call.key)), thread.trail);
   } else {
     ending.worked = close_work(thread);
   }
   Entry* lock = find(lock_cue(call.key));
-  const SyncCall& taking = ending.lock != Lock() ? thread.call : call;
+  const SyncCall& taking = ending.unlocks ? thread.call : call;
   if (lock != nullptr && taking.move == SyncCall::Move::Exclude) lock->excludes = true;
   const bool gives_back =
-      ending.lock != Lock() || (lock != nullptr && lock->excludes && call.move == SyncCall::Move::Take);
+      ending.unlocks || (lock != nullptr && lock->excludes && call.move == SyncCall::Move::Take);
   const uint64_t repeats = std::ranges::count(thread.keys, call.key);
   if (thread.keys.size() < kMostKeys) thread.keys.push_back(call.key);
   thread.context = cue_of({call.thread, thread.signature, call.key, repeats});
@@ -160,11 +160,6 @@ Forecast WorkingSets::end_call(uint32_t id, bool succeeded, bool slept, Time now
   Forecast forecast = forecast_of(*entry);
   adopt(thread.trail, *entry, forecast);
   return forecast;
-}
-
-Lock WorkingSets::lock_of(uint32_t id) const {
-  const auto thread = threads_.find(id);
-  return thread != threads_.end() && thread->second.call.may_lock() ? thread->second.call.lock() : Lock();
 }
 
 Forecast WorkingSets::on_fault(const Fault& fault, bool followed, Time now) {

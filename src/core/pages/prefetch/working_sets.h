@@ -38,8 +38,8 @@ class WorkingSets {
 
   // What a call has ended.
   struct Ending {
-    Lock lock;            // that it gives back
-    Footprint critical;   // the pages used under that
+    bool unlocks = false;
+    Footprint critical;   // the pages used under that lock
     bool worked = false;  // otherwise: past() has a new first entry
   };
 
@@ -63,8 +63,7 @@ class WorkingSets {
   // False for a thread that makes no calls, and so may be waiting for others by watching memory.
   bool is_between_calls(uint32_t thread) { return threads_[thread].context != 0; }
 
-  // The lock that the thread may have just taken.
-  Lock lock_of(uint32_t thread) const;
+  bool may_hold_lock(uint32_t thread) { return threads_[thread].call.may_lock(); }
 
   // The latest first.
   const std::array<Footprint, kAges>& past(uint32_t thread) { return threads_[thread].past; }

@@ -36,7 +36,7 @@ void Releaser::discount_guesses(uint32_t thread) {
 }
 
 // Returns what the process had written.
-Footprint Releaser::flush_writes(Process& process, const Lock& lock) {
+Footprint Releaser::flush_writes(Process& process) {
   Footprint written = std::exchange(process.written, {});
   for (const auto& [extent, part] : written.parts()) {
     if (Holding* holding = holdings_.find(extent)) {
@@ -44,7 +44,7 @@ Footprint Releaser::flush_writes(Process& process, const Lock& lock) {
       const PageSet kept =
           saver_.keep_private(*holding, sharing_.often_released(extent, open), Sharing::kPrivateAfter);
       process.kept.add(extent, kept, Access::Write);
-      if (open != kept) saver_.flush_promptly(*holding, open - kept, lock);
+      if (open != kept) saver_.flush_promptly(*holding, open - kept);
     }
     // Some may be on their way already.
     process.unsaved[extent] = outbox_.mark();
@@ -52,8 +52,8 @@ Footprint Releaser::flush_writes(Process& process, const Lock& lock) {
   return written;
 }
 
-void Releaser::release_writes(Process& process, const Lock& lock) {
-  const Footprint written = flush_writes(process, lock);
+void Releaser::release_writes(Process& process) {
+  const Footprint written = flush_writes(process);
   for (const auto& [extent, part] : written.parts()) {
     if (holdings_.attached(extent.segment) != nullptr) sharing_.on_release(extent, part.written);
   }
@@ -92,14 +92,14 @@ void Releaser::release(KeySpaceId space, std::function<void()> done) {
   outbox_.when_saved(outbox_.unsaved_in(lazy_part(space), disowned_), half_done);
 }
 
-void Releaser::flush_caller(const SyncCall& call, const Lock& lock, Outbox::Marks& awaited) {
+void Releaser::flush_caller(const SyncCall& call, Outbox::Marks& awaited) {
   withdraw_asked(call.thread);
   give_back_unused(requests_.take_writes_asked(call.thread), awaited);
   const auto host = process_of_.find(call.thread);
   for (const uint32_t id : {call.process, host == process_of_.end() ? call.process : host->second}) {
     const auto process = processes_.find(id);
     if (process == processes_.end()) continue;
-    release_writes(process->second, lock);
+    release_writes(process->second);
     forget_saved(process->second.unsaved);
     for (const auto& [extent, mark] : process->second.unsaved)
       awaited[extent] = std::max(awaited[extent], mark);
@@ -116,10 +116,10 @@ Saving Releaser::release_strict(const SyncCall& call, std::function<void()> done
   return Saving::First;
 }
 
-Saving Releaser::release(const SyncCall& call, const Lock& lock, std::function<void()> done) {
+Saving Releaser::release(const SyncCall& call, bool unlocks, std::function<void()> done) {
   const bool awaits_all = has_many_disowned(call.space);
   Outbox::Marks awaited = outbox_.unsaved_in(lazy_part(call.space), disowned_);
-  flush_caller(call, lock, awaited);
+  flush_caller(call, awaited);
   if (!awaits_all && awaited.empty()) return release_strict(call, std::move(done));
 
   const std::function<void()> half_done = after_both(std::move(done));
@@ -128,7 +128,7 @@ Saving Releaser::release(const SyncCall& call, const Lock& lock, std::function<v
   if (release_strict(call, half_done) != Saving::None) return Saving::First;
   half_done();
   // A crash would give this lock back too, so nobody can tell that the call overtook the process's pages.
-  return lock != Lock() && call.undone ? Saving::Alongside : Saving::First;
+  return unlocks && call.undone ? Saving::Alongside : Saving::First;
 }
 
 void Releaser::start_saving(uint32_t id, const Footprint& needed) {
@@ -136,7 +136,7 @@ void Releaser::start_saving(uint32_t id, const Footprint& needed) {
   if (process == processes_.end() || process->second.written.empty()) return;
   Footprint staying = process->second.written & needed;
   process->second.written = process->second.written - staying;
-  release_writes(process->second, {});
+  release_writes(process->second);
   process->second.written = staying.written();
 }
 
@@ -182,7 +182,7 @@ void Releaser::let_go(const ExtentId& extent, const PageSet& pages) {
 void Releaser::disown(uint32_t id) {
   const auto process = processes_.find(id);
   if (process == processes_.end()) return;
-  flush_writes(process->second, {});
+  flush_writes(process->second);
   for (const auto& [extent, mark] : process->second.unsaved)
     disowned_[extent] = std::max(disowned_[extent], mark);
 }

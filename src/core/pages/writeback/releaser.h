@@ -34,8 +34,8 @@ class Releaser {
   // a result that is later written there would stay unsaved.
   void discount_guesses(uint32_t thread);
 
-  // Unless the result is None, `done` runs once the pages are saved. `lock` is what the call gives back.
-  Saving release(const SyncCall& call, const Lock& lock, std::function<void()> done);
+  // Unless the result is None, `done` runs once the pages are saved.
+  Saving release(const SyncCall& call, bool unlocks, std::function<void()> done);
 
   // The same for the strict segments alone.
   Saving release_strict(const SyncCall& call, std::function<void()> done);
@@ -74,10 +74,10 @@ class Releaser {
 
   void withdraw_asked(uint32_t thread);
   bool has_many_disowned(KeySpaceId space);
-  void flush_caller(const SyncCall& call, const Lock& lock, Outbox::Marks& awaited);
+  void flush_caller(const SyncCall& call, Outbox::Marks& awaited);
   void forget_saved(Outbox::Marks& marks) const;
-  Footprint flush_writes(Process& process, const Lock& lock);
-  void release_writes(Process& process, const Lock& lock);
+  Footprint flush_writes(Process& process);
+  void release_writes(Process& process);
   void give_back_unused(const Footprint& asked, Outbox::Marks& unsaved);
   void let_go(const ExtentId& extent, const PageSet& pages);
 

@@ -105,7 +105,7 @@ void Saver::flush(const Holding& holding, const PageSet& pages) {
   write_backs_due_ = std::min(write_backs_due_, now);
 }
 
-void Saver::flush_promptly(const Holding& holding, const PageSet& pages, const Lock&) {
+void Saver::flush_promptly(const Holding& holding, const PageSet& pages) {
   flush(holding, pages);
   if (pages.count() <= kMostPromptPages) prompt_.push_back(holding.id);
 }

@@ -32,7 +32,7 @@ class Saver {
   void flush(const Holding& holding, const PageSet& pages);
 
   // For pages that a call waits for. A few go ahead of other work.
-  void flush_promptly(const Holding& holding, const PageSet& pages, const Lock& lock);
+  void flush_promptly(const Holding& holding, const PageSet& pages);
 
   // Flushes those of the pages that are writable, and takes back the guesses to write the others.
   void withdraw(const Holding& holding, const PageSet& pages);
