@@ -9,7 +9,7 @@ namespace {
 constexpr unsigned kMostVisits = 2;
 
 // In sections.
-constexpr int kToVisit = 2;
+constexpr int kToVisit = 3;
 constexpr int kMostCredit = 16;
 constexpr int kFailure = 4;
 constexpr int kLongestRest = 1024;
@@ -47,6 +47,11 @@ void ShortSections::on_result(uint32_t thread, bool took_over) {
 void ShortSections::on_lone_page(SegmentId segment) {
   int& credit = segments_[segment].credit;
   if (credit < kToVisit) ++credit;
+}
+
+void ShortSections::on_other_use(SegmentId segment) {
+  int& credit = segments_[segment].credit;
+  if (credit > -kMostCredit) credit -= kFailure;
 }
 
 void ShortSections::end(uint32_t thread) {

@@ -23,6 +23,9 @@ class ShortSections {
   // A section has fetched a page from its last writer, written it, and used no other of the segment.
   void on_lone_page(SegmentId segment);
 
+  // A section has only read its page, or has used several.
+  void on_other_use(SegmentId segment);
+
   // At the thread's next call, or its end.
   void end(uint32_t thread);
 
