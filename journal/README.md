@@ -181,6 +181,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [What each size showed](measurements/scale.md)
 - [Time to an image on one machine](measurements/time-to-an-image.md)
 - [What each predictor gives](measurements/predictors.md)
+- [Where the farm, the transpose and a ring spend their time](measurements/farm-and-transpose.md)
 - [What holding calls and exits costs](measurements/cost-of-the-holds.md)
 - [Where the time of untuned programs goes](measurements/irregular-programs.md)
 - [What proofs, sparing and three hops gained together](measurements/proofs-and-three-hops.md)

@@ -20,7 +20,7 @@ In a strict segment that copy spares no round trip, since the next write needs a
 In `farm` with 8 ranks, recalled pages fell from 3,013 to 388, and the agents' messages from 52,953 to 47,471.
 
 ## Running at the shard
-Remote execution already did a short section in one trip, but only on a pinned page, and the pages of `requests` are too many to be hot. `ShortSections` now tries it after a node has twice taken over a lone page under a lock in that segment.
+Remote execution already did a short section in one trip, but only on a pinned page, and the pages of `requests` are too many to be hot. `ShortSections` now tries it after a node has three times taken over a lone page under a lock in that segment. Sections that only read, or use several pages, count against it.
 
 - A section gets two visits at most. If it then needs the page, the node goes back to fetching, for four times as long after each failure.
 - Code with a loop is refused before the thread is stopped. Otherwise `hot-sums` would have paid a wasted trip in about three of a node's first hundred turns, which is its p99.
@@ -53,7 +53,9 @@ The first version gained little, because a proof showed that the reader was boun
 | `evolution`, 8 nodes, 1 ms a hop: seconds, with better proofs too | 3.0 | 2.2 |
 | PSRDADA: waits at the header for each buffer, without saves | 12 | 3.7 |
 
-`evolution` stays slow. Every store ends every node's copy, so a rank waits about three times for each trial.
+The shard also pushes the page back to those nodes after each store, if they used their last copy. With 12 ranks that cut the waiting for that page from 12.3 to 8.7 s. On 6 nodes it spared a sixth of all misses, and the time fell only from 2.17 s to about 2.05.
+
+`evolution` stays slow. Every store ends every node's copy, so a rank still waits two or three times for each trial.
 
 ## Tests
 `PageWaits` and `Counting` in unit.pages count recalls, commands and faults. `memory.short_sections` runs real threads under signals. The simulator's page workload counts under a lock through its faults.

@@ -46,6 +46,10 @@ Those sets wait for the undo without limit. A process that was let go at its `ex
 For the last row one question stays, the *recount*. A segment's `IPC_STAT` asks its sharers, and a use of a removed segment asks one. It names a key space, so one job's pin holds up no other's.
 Telling the home beforehand would work for `shmdt`, but not for a split that the shim never sees. `shmat` asks nobody, which also ends the cubic work of a storm of them.
 
+### Zeroing pages
+`MADV_REMOVE` kept its summons a while longer, though its thread was held and the node always said yes. It also stopped a dead machine's zeroing from landing after that machine's locks had passed on.
+But no shard now lags behind an expulsion that its caller knows of, and an expulsion drops the zeroing. So it was deleted too, which saves a round trip. `Zeroing` in unit.pages checks what is left.
+
 ### Blocked senders
 A woken sender was summoned, and new senders stood in line behind it. Only the last of these was built.
 

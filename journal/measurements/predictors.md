@@ -1,6 +1,6 @@
 # What each predictor gives
 
-Bulk proofs were expected to make several predictors needless. Each was switched off in turn, by a temporary variable, just after proofs had come in. Only one could go.
+Bulk proofs were expected to make several predictors needless. Each was switched off in turn, by a temporary variable, just after proofs had come in. Only one could go then, and four more went [in a second round](#a-second-round).
 
 ## Counts
 Single runs of seven programs, on 4 nodes of 2 ranks, with `--length 0.1 --seed 7`, on four cores of a busy machine. Two runs with nothing off differed by up to a quarter. The last column is from unit tests and simulated scenarios, whose threads mostly have no proofs.
@@ -51,3 +51,44 @@ Profiles and traces on the busy machine, without that bug, show what the worst t
 - **The Fortran stencil** waits five to seven times a step, one after another, for the pages at its slab's two edges in three arrays. Both neighbours write those pages in the same phase, and `memmove` touches both ends of its range first. Its barriers take as long again.
   While a page has one writer, only asking for a rank's edges together could shorten that. It was not built.
 - Every stencil also saves its grids up to three times before they count as private. Saving them less would let a crash take more.
+
+## A second round
+Proofs now get past more code. Predictors were switched off in groups, over the whole suite, with 0.3 ms added to each hop. These are misses in single runs on a very busy machine, and a dash ran out of time.
+The runs had 4 nodes of 2 ranks, and `--seed 23 --length 0.04 --size 0.5`.
+
+- Group A is writing ahead of a trail, a scan's forewarning, and taking back a saved run. For lazy segments it also has writing behind.
+- Group B is passes and shared ends.
+- Group C is late and patient requests, and the two guesses at data that the node has never written: a lock's pages, and a run that passes whole between writers.
+
+| | Strict | without A | without B | without habits | Lazy | Lazy again | without A | without C |
+|---|---|---|---|---|---|---|---|---|
+| stencil2d-zero | 335 | 362 | 297 | 275 | 205 | 216 | 227 | 194 |
+| stencil3d-zero | 125 | 139 | 118 | 120 | 82 | 90 | 71 | 73 |
+| stencil-fortran | 487 | 497 | 454 | 482 | 278 | 273 | 266 | 278 |
+| farm | 321 | 301 | 370 | 339 | 330 | 316 | 305 | 305 |
+| pipeline | 210 | 189 | 200 | - | 179 | 176 | 144 | 181 |
+| transpose | 166 | 195 | 185 | 200 | 122 | 126 | 144 | 205 |
+| inversion | 142 | 139 | 144 | 133 | 417 | 195 | 219 | 224 |
+| table | 383 | 281 | 343 | 302 | 289 | 343 | 313 | 282 |
+| ring | 452 | 422 | 403 | 374 | 485 | 472 | 445 | 411 |
+| bricks | 1,190 | 1,216 | 1,039 | 1,191 | 929 | 935 | 919 | 991 |
+| evolution | 3,193 | 3,239 | 3,195 | 3,282 | 2,551 | 2,474 | 2,605 | 2,548 |
+| horizon | 1,793 | 1,709 | 2,568 | 1,794 | 2,456 | 2,057 | 2,752 | 2,318 |
+| kriging | 2,011 | 2,064 | 2,019 | 2,080 | 3,220 | 2,569 | 2,722 | - |
+| one_way | 811 | 775 | 770 | 851 | 819 | 768 | 756 | 785 |
+
+Six of the programs then ran lazy at `--length 0.15`, with the parts of group C off singly. The inversion's misses ranged from 127 to 2,725 whatever was off, so they show nothing, here or in the first round.
+
+| Predictor | Verdict |
+|---|---|
+| writing ahead of a trail; a scan's forewarning | Deleted. Only the inversion had spoken for them. The shard's `Forewarn` stays, for buffers that are filled piece by piece. |
+| a lock's pages; runs that pass whole | Deleted, with all that shards remembered of locks. The Fortran stencil had 826 misses without them, against 808 and 845. A crash can now take less from a lazy segment. Code without a proof waits for each page the first time that its node writes over another's data. |
+| late requests | Deleted, and brought back. The suite did not need them, but the simulator's stencil has no proofs, and three seeds of eight went from 17, 12 and 13 hops a step to 39, 16 and 17. |
+| patient requests | Kept. Without them the 2D stencil had 718 misses against 607, and the Fortran one 913. |
+| working sets | Kept. Without them the Fortran stencil had 987 misses, and the pipeline 319 against 250. |
+| habits | Kept. Without them the ring had 2,095 faults against 1,051. |
+| passes and shared ends | Kept. `horizon` needs one of them, and passes are for seqlocks, which the suite lacks. |
+| taking back a saved run; writing behind | Kept for code without proofs and for sweeps larger than these, which have tests. The suite gains nothing from them. |
+| scans, bulk for random reads, pushes | Kept, and not measured again. |
+
+A pushed run used to be mapped in growing steps, to measure a length that nobody needed. That cost PSRDADA's reader 40 faults for each buffer. Its faults fell from 3,355 to 2,090 once pushed pages counted as foreseen, together with a change to its header's pin.
