@@ -126,8 +126,8 @@ BUGS = {
         "if (is_long(holding, first, end)) kept", "if (first < end) kept"
     ),
     "no-save-before-release": Bug(
-        "saving = parts.releaser.release(call, ending.lock, std::move(saved));",
-        "parts.releaser.release(call, ending.lock, [] {});",
+        "saving = parts.releaser.release(call, ending.unlocks, std::move(saved));",
+        "parts.releaser.release(call, ending.unlocks, [] {});",
     ),
 }
 

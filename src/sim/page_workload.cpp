@@ -148,8 +148,7 @@ class PageWorkload final : public Workload {
     const auto found = authors_.find(page);
     if (found == authors_.end()) return false;
     const auto& [last, trying] = found->second;
-    return last != kNoNode && last != node &&
-           std::ranges::count(std::views::values(trying), node) == 0;
+    return last != kNoNode && last != node && std::ranges::count(std::views::values(trying), node) == 0;
   }
 
   struct Counter {
@@ -330,10 +329,9 @@ class PageWorkload final : public Workload {
         continue;
       }
       const bool guessed = writer.at_risk.contains(page) || writer.bound.is_habitual(page);
-      const bool in_turn =
-          std::ranges::any_of(writers_, [&](const auto& entry) {
-            return entry.first->programs().incarnation() == incarnation && entry.second.ever.contains(page);
-          });
+      const bool in_turn = std::ranges::any_of(writers_, [&](const auto& entry) {
+        return entry.first->programs().incarnation() == incarnation && entry.second.ever.contains(page);
+      });
       has_cause |= writer.pages.contains(page) || (guessed && (in_turn || !is_others_data(page, node)));
     }
     sim_.require(has_cause, "pages: {} got SIGBUS on page {}, which no expelled node had a reason to take",

@@ -34,7 +34,9 @@ void Pins::on_result(const Fault& fault, const RemoteExecResult& result, Time no
 }
 
 PageSet Pins::copied(const ExtentId& extent, const PageSet& pages) const {
-  return pages.where([&](unsigned place) { return pins_.at({extent.segment, extent.first_page() + place}).copies_left > 0; });
+  return pages.where([&](unsigned place) {
+    return pins_.at({extent.segment, extent.first_page() + place}).copies_left > 0;
+  });
 }
 
 bool Pins::take_copy(const Fault& fault) {

@@ -144,11 +144,13 @@ TEST_F(Counting, APinnedPageThatIsMostlyLoadedIsCopied) {
   for (size_t turn = 0; turn < 200; ++turn) add(turn % 4, 0, 1);
   ASSERT_TRUE(cluster.inspect(0).hot.at(0).pinned);
   const uint64_t before = total(&CacheStats::faults);
+  const uint64_t misses = total(&CacheStats::misses);
   for (size_t turn = 0; turn < 100; ++turn) {
     add(turn % 4, 0, 1);
     for (size_t load = 0; load < 24; ++load) add(load % 4, 0, 0);
   }
   EXPECT_LT(total(&CacheStats::faults) - before, 100 * 7);
+  EXPECT_LT(total(&CacheStats::misses) - misses, 100 * 3) << "the writer's copy comes back unasked";
   EXPECT_TRUE(cluster.inspect(0).hot.at(0).pinned);
 }
 

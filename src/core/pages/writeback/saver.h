@@ -2,9 +2,9 @@
 
 #include <map>
 
-#include "pages/hot/pins.h"
 #include "pages/cache/holdings.h"
 #include "pages/hot/dwell_times.h"
+#include "pages/hot/pins.h"
 #include "pages/prefetch/shared_ends.h"
 #include "pages/writeback/outbox.h"
 #include "pages/writeback/private_runs.h"
