@@ -125,6 +125,9 @@ void lock_passes_a_dead_sleeper(Simulation& sim) {
   for (const auto& [live, answer] : line)
     s.expect(s.finish(answer).value == 0 && s.call(*live, change(+1)).value == 0);
   s.expect(sim.now() < deadline);
+  // It never had the lock, so its expulsion must give nothing back.
+  sim.run_for(s.cluster.map().settings.lease + 500ms);
+  s.expect(s.is_expelled(dead) && s.call(holder, get_value(set, 0)).value == (idiom == 2 ? 0 : 1));
 }
 
 // The head shows an offer that its tail never hears of, and dies. The claim must take nothing under the next

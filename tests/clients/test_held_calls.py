@@ -212,9 +212,10 @@ def test_a_killed_caller_of_a_stopped_agent_is_let_go(tmp_path):
 
 
 @on_a_cluster
-def test_a_thread_is_not_seen_to_stop_while_its_attach_is_on_its_way(world):
+@pytest.mark.parametrize("earlier", [0, 1])
+def test_a_thread_is_not_seen_to_stop_while_its_attach_is_on_its_way(world, earlier):
     id, victim = world.segment(), world.victim
-    victim(f"shmat({id})")  # a first one makes other calls too
+    victim(f"shmat({id if earlier else world.segment()})")
     try:
         cut_off_in(world, f"shmat({id})")
         victim.signal(signal.SIGSTOP)
@@ -223,9 +224,11 @@ def test_a_thread_is_not_seen_to_stop_while_its_attach_is_on_its_way(world):
     finally:
         world.machines.drill("heal")
     victim.await_stop()
-    assert world.observer(f"nattch({id})") == 2
+    seen = world.observer(f"nattch({id})")
+    assert seen in ({2} if earlier else {0, 1})  # a first attach makes other calls too, and can stop between them
+    assert world.spawn(VICTIM)(f"nattch({id})") == seen
     victim.signal(signal.SIGCONT)
-    assert (victim.result(), world.observer(f"nattch({id})")) == (0, 2)
+    assert (victim.result(), world.observer(f"nattch({id})")) == (0, earlier + 1)
 
 
 def test_calls_outlast_a_thread_that_keeps_closing_every_descriptor(cluster):

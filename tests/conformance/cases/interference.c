@@ -2,6 +2,7 @@
 #include <pthread.h>
 #include <stdatomic.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
 
 #include "harness/ipc.h"
 
@@ -62,20 +63,22 @@ static void* take(void* unused) {
   return unused;
 }
 
-_Noreturn static int pester(pid_t pid) {
-  announce_holding();
-  OK(SEMOP(set, {2, -1}));
+_Noreturn static int pester(pid_t pid, int cue) {
+  EQ(read(cue, &(char){0}, 1), 1);
+  EQ(write(cue, "", 1), 1);
   for (;; usleep(20)) kill(pid, SIGWINCH);
 }
 
 CASE(interference, ignored_signals_disturb_no_thread) {
-  set = new_set(3);
-  Task pest = await_holding(SPAWN(1, pester(getppid())));
+  set = new_set(2);
+  int cue[2];  // Not a semaphore, so that the main thread's first call meets the signals too.
+  OK(socketpair(AF_UNIX, SOCK_STREAM, 0, cue));
+  Task pest = SPAWN(1, pester(getppid(), cue[1]));
   ON(1) {
     pthread_t sleeper = start(take);
     // The signals begin only now: pthread_create blocks them, and Linux does not drop a blocked signal.
-    OK(SEMOP(set, {2, 1}));
-    OK(SEMOP(set, {2, 0}));
+    EQ(write(cue[0], "", 1), 1);
+    EQ(read(cue[0], &(char){0}, 1), 1);
     for (int i = 0; i < 5000; i++) OK(SEMOP(set, {1, 1}));
     OK(SEMOP(set, {0, 1}));
     EQ(pthread_join(sleeper, NULL), 0);

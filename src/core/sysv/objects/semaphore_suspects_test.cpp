@@ -69,6 +69,20 @@ TEST_F(Suspects, ACrashedHoldersUndoGoesBeforeThatOfALaterExit) {
   }
 }
 
+TEST_F(Suspects, ACrashedHoldersUndoGoesBeforeThatOfALaterExitThatIsNotHeld) {
+  for (const int crashed : {1, 3}) {
+    Thread& giver = semop(2, +1);
+    semop(crashed, -1);
+    crash(crashed);
+    c.exit(giver);
+    c.settle();
+    for (int i = 0; i < 2; ++i) c.node(2).caller.age();
+    EXPECT_TRUE(c.node(2).caller.settled());  // its node's other calls do not wait for the lease
+    declare(crashed, Standing::Expelled);
+    EXPECT_EQ(semctl(GETVAL).value(), 0);
+  }
+}
+
 TEST_F(Suspects, AnEndBehindAnOfferGoesBeforeThatOfAMachineThatCrashedLater) {
   const Thread& giver = semop(3, +1);
   Thread& taker = semop(2, -1);
