@@ -177,7 +177,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [A model of 16 GB on 8 nodes](measurements/a-large-model.md)
 - [The open storm](measurements/open-storm.md)
 - [Page bandwidth on one machine](measurements/page-bandwidth.md)
-- [he roofline of a call](measurements/roofline-of-a-call.md)
+- [The roofline of a call](measurements/roofline-of-a-call.md)
 - [What each size showed](measurements/scale.md)
 - [Time to an image on one machine](measurements/time-to-an-image.md)
 - [What each predictor gives](measurements/predictors.md)
@@ -188,6 +188,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [The customer's load with servers and real locks](measurements/requests-and-locks.md)
 - [The floor of a held call](measurements/floor-of-a-held-call.md)
 - [4,000 processes on 8 nodes](measurements/thousands-of-processes.md)
+- [Following the manual into the code](measurements/following-the-manual.md)
 - [Checking the promises after the holds](measurements/checking-the-holds.md)
 - [Checking the promises without inquiries](measurements/checking-three-hops.md)
 - [Checking the promises about shared memory](measurements/checking-the-page-path.md)
