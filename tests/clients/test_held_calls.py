@@ -214,21 +214,28 @@ def test_a_killed_caller_of_a_stopped_agent_is_let_go(tmp_path):
 @on_a_cluster
 @pytest.mark.parametrize("earlier", [0, 1])
 def test_a_thread_is_not_seen_to_stop_while_its_attach_is_on_its_way(world, earlier):
+    assert any(stop_an_attach(world, earlier) for _ in range(50))
+
+
+def stop_an_attach(world, earlier):
+    """Returns whether the stop met the hold. A thread that stops before its attach has left must not be counted."""
     id, victim = world.segment(), world.victim
     victim(f"shmat({id if earlier else world.segment()})")
     try:
         cut_off_in(world, f"shmat({id})")
         victim.signal(signal.SIGSTOP)
-        await_hold(victim)
-        assert world.machines.ask_agent(VICTIM, "activity") and state(victim.host_pid) == "D"
+        eventually(lambda: state(victim.host_pid) in ("D", "T"), pause=0.001)
+        assert world.machines.ask_agent(VICTIM, "activity")
+        during_cut = state(victim.host_pid)
     finally:
         world.machines.drill("heal")
     victim.await_stop()
     seen = world.observer(f"nattch({id})")
-    assert seen in ({2} if earlier else {0, 1})  # a first attach makes other calls too, and can stop between them
+    assert seen in ([earlier] if during_cut == "T" else [earlier, earlier + 1])
     assert world.spawn(VICTIM)(f"nattch({id})") == seen
     victim.signal(signal.SIGCONT)
     assert (victim.result(), world.observer(f"nattch({id})")) == (0, earlier + 1)
+    return during_cut == "D" and seen > earlier
 
 
 def test_calls_outlast_a_thread_that_keeps_closing_every_descriptor(cluster):
