@@ -191,6 +191,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [Following the manual into the code](measurements/following-the-manual.md)
 - [Checking the promises after the holds](measurements/checking-the-holds.md)
 - [Checking the promises without inquiries](measurements/checking-three-hops.md)
+- [Checking the promises with lent keys and crowds](measurements/checking-loans-and-crowds.md)
 - [Checking the promises about shared memory](measurements/checking-the-page-path.md)
 
 ## Bugs
