@@ -38,6 +38,14 @@ The price is that more threads are briefly traced, with [what that shows](../../
 | a turn with one | 26.1; 25.4 | 19.3; 18.9 |
 | pages saved | 253; 248 | 73; 72 |
 
+### What it cost `hot-sums`
+On 32 idle cores, readers' p99 in `bench/run hot-sums` rose from 1.4, 1.2 and 1.6 ms to 4.3, 4.0 and 4.7, between two builds that differ by other changes too. The median and `hot-tickets` did not move. A trace on 8 nodes showed two causes.
+
+- Refusing loops was not enough. A reader's first load comes before its loop, so 5% of reads made a visit and then fetched the page. Sections that only read now count against a trial, and a run on 8 nodes then made 141 visits beside 6,769 misses, where it had made 132 beside 5,319.
+- Each process's first ten or so read misses spent 2 to 4 ms looking for a proof. That is not mended here.
+
+The p99 was not measured again on idle cores.
+
 ## Copies of pinned pages
 Two programs load a hot page far more often than they store to it. `evolution` has a table of results that each rank reads 30 times for each store, and PSRDADA's ring header took 12 visits for each buffer, 10 of them loads.
 A fetch for reading cost the pin as much as a move, so `evolution`'s page lost its pin, and its writers queued for it.
