@@ -41,10 +41,11 @@ The price is that more threads are briefly traced, with [what that shows](../../
 ### What it cost `hot-sums`
 On 32 idle cores, readers' p99 in `bench/run hot-sums` rose from 1.4, 1.2 and 1.6 ms to 4.3, 4.0 and 4.7, between two builds that differ by other changes too. The median and `hot-tickets` did not move. A trace on 8 nodes showed two causes.
 
-- Refusing loops was not enough. A reader's first load comes before its loop, so 5% of reads made a visit and then fetched the page. Sections that only read now count against a trial, and a run on 8 nodes then made 141 visits beside 6,769 misses, where it had made 132 beside 5,319.
+- About 5% of reads made a visit, which cannot finish their loop. We blamed these trials, since a reader's first load comes before its loop, and made sections that only read count against them.
+  That hardly helped: a run then made 141 visits beside 6,769 misses, where it had made 132 beside 5,319. So the visits may come from brief pins instead. We did not find out.
 - Each process's first ten or so read misses spent 2 to 4 ms looking for a proof. That is not mended here.
 
-The p99 was not measured again on idle cores.
+The p99 was not measured again on idle cores, and this loss is still open.
 
 ## Copies of pinned pages
 Two programs load a hot page far more often than they store to it. `evolution` has a table of results that each rank reads 30 times for each store, and PSRDADA's ring header took 12 visits for each buffer, 10 of them loads.
