@@ -32,7 +32,7 @@ Then 61 traps ran under the proofs' judge, each built in five ways by both GCC a
 | An offset from one array that reaches another, on the stack or among the statics | 2 |
 
 Exceptions, `longjmp`, early exits, switches, offset pointers, rewritten code and an offset from a static array into a segment gave none.
-The assumptions were removed before any release. After that no trap gave a false proof, the program above lost nothing, and 344 new random programs made 11.6 million claims with none wrong.
+The assumptions were removed before any release. After that no trap gave a false proof, the program above lost nothing, and 383 new random programs made 13 million claims with none wrong.
 
 ## Recorded runs
 
@@ -48,11 +48,12 @@ Each workload used a strict and a lazy segment from the same processes. One prog
 |---|---|---|---|---|
 | With the false proofs | 5 | 253,000 | 48 | 0 |
 | After their removal, with OpenSSL's records again | 3 | 169,000 | 34 | 0 |
+| After pinned pages were pushed back to their readers | 1 | 57,000 | 8 | 0 |
 
-The faults were 20 crashes, 11 immediate restarts, 8 double crashes with three copies, 19 pauses and 24 cuts. About half of the pauses and cuts outlasted the lease.
-Lazy segments lost released pages in 13 slots or counters, which they may, and which shows that the check sees such losses. The only hot page that was lost was lazy too.
+The faults were 23 crashes, 12 immediate restarts, 8 double crashes with three copies, 21 pauses and 26 cuts. About half of the pauses and cuts outlasted the lease.
+Lazy segments lost released pages in 16 slots or counters, which they may, and which shows that the check sees such losses. The only hot page that was lost was lazy too.
 
-The first three runs checked the counters too weakly: a killed holder excused all later losses of its counter. The other five cleared that mark at the next unlock.
+The first three runs checked the counters too weakly: a killed holder excused all later losses of its counter. The other six cleared that mark at the next unlock.
 
 ## Smaller checks
 
