@@ -41,7 +41,8 @@ def hold(start, tmp_path):
         gate = tmp_path / "fuse.gate"
         gate.touch()
         holder = start(0, action, route, program)
-        eventually((tmp_path / "fuse.waiting").exists)
+        eventually(lambda: (tmp_path / "fuse.waiting").exists() or holder.poll() is not None)
+        assert holder.poll() is None, holder.stderr.readline()
         return holder, gate
 
     return hold_one
