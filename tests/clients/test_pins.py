@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from localcluster import eventually, stop
+from localcluster import LocalCluster, eventually, stop
 from test_escapes import DYNAMIC, PIPES, with_fuse
 
 PINNER = DYNAMIC.with_name("pinner")
@@ -202,3 +202,22 @@ def test_pins_that_always_overlap_do_not_starve_another_node(start, hold):
     for _ in range(5):
         assert start(1, "take").wait(60) == 0
     assert holder.poll() is None
+
+
+@pytest.mark.xfail(raises=subprocess.TimeoutExpired, strict=False, reason="known issue: exit-waits-for-file-server")
+def test_a_job_ends_together_with_the_file_server_that_its_transfers_need(tmp_path):
+    with LocalCluster(3) as cluster:
+        for key in range(1, 41):
+            folder = tmp_path / str(key)
+            folder.mkdir()
+            (folder / "fuse.gate").touch()
+            command = with_fuse("fuse", PINNER, f"{PINNER} streaming {key} aio fuse/file")
+            job = cluster.start(0, command, cwd=folder, **PIPES)
+            eventually((folder / "fuse.waiting").exists)
+            (folder / "fuse.gate").unlink()
+            print(file=job.stdin, flush=True)
+            assert line_of(job.stdout) == "0\n"
+            job.stdin.close()
+            job.terminate()
+            job.wait(15)
+            assert cluster.start(0, ["true"]).wait(15) == 0
