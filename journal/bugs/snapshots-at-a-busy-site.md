@@ -51,3 +51,5 @@ The test from the installed package found this; earlier tests had restored into 
 ## Open
 - An owner can save a space in which a guest made an object, but only root can restore it, with `--trust`. The snapshot command does not say so.
 - On a node that is cut off, a snapshot or a restore waits for the cut to heal, and only then fails.
+- With or without a snapshot, a program can hang as it makes a segment of 120 MB under a quota of 200 MB, after another has filled one and `ipcrm` has removed it. One process that does all three steps did not hang.
+  The cause is unknown. A loan that stays in `MemoryLedger::under_way_` would explain it, since no count then begins.

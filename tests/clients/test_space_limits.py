@@ -158,6 +158,16 @@ def test_a_snapshot_fails_only_when_its_memory_is_needed(site, emptied):
             assert "memory ran short" in max(read())
 
 
+@pytest.mark.xfail(raises=TimeoutError, reason="known issue: quota-reuse-hangs")
+def test_a_second_program_can_use_the_quota_that_the_first_has_freed():
+    for site in open_site(4):
+        site.space("create", "steps", "--memory", "200M")
+        fill(site, "steps", 1, 120)
+        site.run("steps", 0, ["ipcrm", "--all"])
+        with site.start("steps", 0, [BIN / "memory_hog", "fill", 1, 120 * PAGES_PER_MB, 1]) as second:
+            eventually(lambda: second.poll() is not None, patience=5)
+
+
 def test_a_drain_begins_only_if_the_quotas_still_fit(tmp_path):
     (tmp_path / "small.toml").write_text("memory_mb = 300\n")
     for site in open_site(5, "--config", tmp_path / "small.toml"):

@@ -235,6 +235,15 @@ def test_a_worker_seeks_through_a_copied_descriptor(cluster, folder):
     """)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: spread-flock-excludes-nobody")
+def test_a_workers_flock_on_its_log_excludes_others(cluster, folder):
+    agree(cluster, folder, """
+        log = os.open("log", os.O_WRONLY | os.O_CREAT)
+        pid = start_ready("say(libc.flock(2, 2)); ready(); pause()", lambda: os.dup2(log, 2))
+        say(libc.flock(os.open("log", os.O_WRONLY), 2 | 4)); os.kill(pid, SIGKILL); wait(pid)
+    """)
+
+
 def test_a_groups_signal_names_its_sender(cluster, folder):
     agree(cluster, folder, """
         os.setpgrp(); pthread_sigmask(SIG_BLOCK, [SIGUSR1, SIGCONT])
