@@ -159,12 +159,12 @@ def test_a_snapshot_fails_only_when_its_memory_is_needed(site, emptied):
 
 
 @pytest.mark.xfail(raises=TimeoutError, reason="known issue: quota-reuse-hangs")
-def test_a_second_program_can_use_the_quota_that_the_first_has_freed():
+def test_a_segment_over_the_quota_gets_an_answer_after_another_was_removed():
     for site in open_site(4):
         site.space("create", "steps", "--memory", "200M")
         fill(site, "steps", 1, 120)
         site.run("steps", 0, ["ipcrm", "--all"])
-        with site.start("steps", 0, [BIN / "memory_hog", "fill", 1, 120 * PAGES_PER_MB, 1]) as second:
+        with site.start("steps", 0, [BIN / "memory_hog", "fill", 1, 120 * PAGES_PER_MB, 2]) as second:
             eventually(lambda: second.poll() is not None, patience=5)
 
 
