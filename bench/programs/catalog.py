@@ -23,6 +23,7 @@ def stencil(dimensions: str, idiom: str) -> Program:
 
 
 IRREGULAR = [Program(name, name) for name in ("bricks", "evolution", "horizon", "kriging", "one_way")]
+PROCESSING = [Program(name, name) for name in ("binning", "decon_service", "eikonal", "statics", "triggers")]
 SUITE = [
     *(stencil("2d", idiom) for idiom in ("master", "gates", "zero", "turnstile", "neighbours")),
     *(stencil("3d", idiom) for idiom in ("zero", "neighbours")),
@@ -31,6 +32,7 @@ SUITE = [
     Program("pipeline", "pipeline", "pipeline_tcp"),
     *(Program(name, name) for name in ("transpose", "inversion", "table", "ring")),
     *IRREGULAR,
+    *PROCESSING,
 ]
 SMALL = [
     Program("slab", "slab own-calls", pair=(0, 0)),
@@ -60,6 +62,7 @@ EVERY = SUITE + SMALL + HELD_OUT
 SETS = {
     "suite": SUITE,
     "irregular": IRREGULAR,
+    "processing": PROCESSING,
     "small": SMALL + SCATTER,
     "all": SUITE + SMALL + SCATTER + SCRATCH + CONTENTION,
     "calls": CALLS,
