@@ -51,7 +51,4 @@ The test from the installed package found this; earlier tests had restored into 
 ## Open
 - An owner can save a space in which a guest made an object, but only root can restore it, with `--trust`. The snapshot command does not say so.
 - On a node that is cut off, a snapshot or a restore waits for the cut to heal, and only then fails.
-- With or without a snapshot, a program can hang as it makes a segment of 120 MB under a quota of 200 MB, after another has filled one and `ipcrm` has removed it. One process that does all three steps did not hang.
-  The cause is unknown. A loan that stays in `MemoryLedger::under_way_` would explain it, since no count then begins.
-  A script showed it in all ten runs on four nodes, mostly with 195 MB and `memory_mb = 300`, and waited 5 to 100 s. The test shows it, in three runs of three, only if the second segment is larger than the quota, as the script's is. So the call that should give ENOMEM is the suspect.
 - With no quota and `memory_mb = 300` on four nodes, a job that replaced a segment of 195 MB beside a stopped snapshot command got SIGBUS at 105 MB. The same job with no snapshot got it at the same size, so the snapshot is not the cause.

@@ -158,14 +158,13 @@ def test_a_snapshot_fails_only_when_its_memory_is_needed(site, emptied):
             assert "memory ran short" in max(read())
 
 
-@pytest.mark.xfail(raises=TimeoutError, reason="known issue: quota-reuse-hangs")
-def test_a_segment_over_the_quota_gets_an_answer_after_another_was_removed():
-    for site in open_site(4):
-        site.space("create", "steps", "--memory", "200M")
-        fill(site, "steps", 1, 120)
+def test_a_segment_over_the_quota_gets_an_answer_after_another_was_removed(site, emptied):
+    site.space("create", "steps", "--memory", "20M")
+    for node in range(3):
+        fill(site, "steps", 1, 12)
         site.run("steps", 0, ["ipcrm", "--all"])
-        with site.start("steps", 0, [BIN / "memory_hog", "fill", 1, 120 * PAGES_PER_MB, 2]) as second:
-            eventually(lambda: second.poll() is not None, patience=5)
+        assert site.run("steps", node, [BIN / "memory_hog", "fill", 1, 24 * PAGES_PER_MB, 1]).stdout == "0 ENOMEM\n"
+    fill(site, "steps", 1, 20)
 
 
 def test_a_drain_begins_only_if_the_quotas_still_fit(tmp_path):

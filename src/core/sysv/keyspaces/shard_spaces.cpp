@@ -37,11 +37,10 @@ uint64_t ShardSpaces::used(KeySpaceId space) const {
   return std::min(use->second.carries != 0 ? UINT64_MAX : use->second.bytes, kLargestQuota + 1);
 }
 
-uint64_t ShardSpaces::shortfall(KeySpaceId space, uint64_t bytes) const {
+bool ShardSpaces::has_room(KeySpaceId space, uint64_t bytes) const {
   const auto config = configs_.find(space);
-  if (config == configs_.end() || !config->second.has_quota) return 0;
-  const uint64_t wanted = used(space) + bytes;
-  return wanted - std::min(wanted, config->second.allowance);
+  if (config == configs_.end() || !config->second.has_quota) return true;
+  return used(space) + bytes <= config->second.allowance;
 }
 
 void ShardSpaces::take(KeySpaceId space, const MemoryLoan& loan) {

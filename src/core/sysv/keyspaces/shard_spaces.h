@@ -37,8 +37,8 @@ class ShardSpaces {
   void settle(KeySpaceId space, uint64_t& counted, uint64_t bytes);
   uint64_t used(KeySpaceId space) const;  // at most kLargestQuota + 1
 
-  // What the shard must borrow before the space may grow by `bytes`.
-  uint64_t shortfall(KeySpaceId space, uint64_t bytes) const;
+  // Whether the space may grow by `bytes` here without another loan.
+  bool has_room(KeySpaceId space, uint64_t bytes) const;
   void take(KeySpaceId space, const MemoryLoan& loan);
 
   KS_FIELDS(configs_, used_)

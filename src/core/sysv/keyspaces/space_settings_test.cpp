@@ -102,6 +102,55 @@ TEST_F(SpaceSettings, MessagesShareTheQuotaAcrossQueues) {
   EXPECT_EQ(send(queues[0]), 0);
 }
 
+// Homes keep parts of earlier loans, which must neither delay an answer nor change it.
+TEST_F(SpaceSettings, AQuotaThatIsUsedAgainAndAgainAnswersLikeOneCounter) {
+  struct Object {
+    Kind kind;
+    int32_t id;
+    uint64_t bytes;
+  };
+  const Credentials job = enter("job");
+  uint64_t quota = 20 * kPage;
+  uint64_t used = 0;
+  std::vector<Object> made;
+  int nodes = 4;
+  ASSERT_EQ(set("job", {{kMemory, quota}, {"semmni", 100}, {"msgmnb", 1 << 20}}), 0);
+  const auto answer = [&](Request request) {
+    const Thread& thread = begin(job, std::move(request), static_cast<int>(c.random() % nodes));
+    for (int steps = 0; steps < 10'000 && c.deliver();) ++steps;
+    return thread.value().value();
+  };
+  const auto spend = [&](Request request, uint64_t bytes) {
+    const int64_t result = answer(std::move(request));
+    EXPECT_EQ(std::min<int64_t>(result, 0), used + bytes <= quota ? 0 : -ENOMEM);
+    if (result >= 0) used += bytes;
+    return static_cast<int32_t>(result);
+  };
+  for (int round = 0; round < 1000 && !HasFailure(); ++round) {
+    if (round == 500) c.set_standing(--nodes, Standing::Expelled);
+    std::ranges::shuffle(made, c.random);
+    const uint64_t choice = c.random() % 10;
+    if (choice == 0) {
+      quota = used + 1 + c.random() % (20 * kPage);
+      ASSERT_EQ(set("job", {{kMemory, quota}}), 0);
+    } else if (choice < 5 || made.empty()) {
+      const Kind kind = std::array{Kind::Set, Kind::Queue, Kind::Segment}[c.random() % 3];
+      const uint64_t size = 1 + c.random() % (kind == Kind::Set ? 16'000 : 24 * kPage);
+      const uint64_t bytes = quota_cost(kind, size);
+      const int32_t id = spend(Get{kind, round % 2 * round, size, IPC_CREAT | 0666}, bytes);
+      if (id >= 0) made.push_back({kind, id, bytes});
+    } else if (Object& last = made.back(); last.kind == Kind::Queue && choice < 8) {
+      const std::string text(c.random() % 8192, 'x');
+      const uint64_t bytes = text.size() + kBytesPerMessage;
+      if (spend(Send{last.id, 1, Bytes(text)}, bytes) == 0) last.bytes += bytes;
+    } else {
+      ASSERT_EQ(answer(control(last.kind, last.id, IPC_RMID)), 0);
+      used -= last.bytes;
+      made.pop_back();
+    }
+  }
+}
+
 TEST_F(SpaceSettings, ADeadBorrowerLeaksNothing) {
   const Credentials job = enter("job");
   ASSERT_EQ(set("job", {{kMemory, 10 * kPage}}), 0);

@@ -37,11 +37,12 @@ struct StepContext {
   void tell(const Origin& to, CallId call, Notice::Body body) const {
     step.notify(to, encode_notice({call, std::move(body)}));
   }
-  // False if the call has been sent back, to borrow from its space's quota.
+  // False if the call has been sent back, to borrow from its space's quota. It borrows the whole amount,
+  // because a count on the way would take back the part that this shard has.
   bool affords(const Call& call, uint64_t bytes) const {
-    const uint64_t missing = spaces.shortfall(call.subject.credentials.space, bytes);
-    if (missing != 0) tell(call.from, call.id, NeedMemory{missing, call});
-    return missing == 0;
+    const bool has_room = spaces.has_room(call.subject.credentials.space, bytes);
+    if (!has_room) tell(call.from, call.id, NeedMemory{bytes, call});
+    return has_room;
   }
   void reply(const Call& call, int64_t value, Bytes data = {}) const {
     Bytes done = encode_notice({call.id, Done{value, std::move(data), std::nullopt}});
