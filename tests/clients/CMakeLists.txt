@@ -44,7 +44,7 @@ client(timer-static timer.c STATIC)
 client(spawner-static spawner.c STATIC)
 client(pinner-static pinner.c STATIC)
 
-foreach(name dependant detached escapee grouper held misaddresser onlooker pestered remover renumberer sandboxed seeker sleeper)
+foreach(name dependant detached escapee grouper held misaddresser onlooker parked pestered remover renumberer sandboxed seeker sleeper)
   client(${name} ${name}.c)
   client(${name}-static ${name}.c STATIC)
 endforeach()

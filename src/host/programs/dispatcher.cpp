@@ -27,11 +27,6 @@ bool may_announce(Op op) {
   return (op >= Op::Semctl && op <= Op::Msgsnd) || op == Op::Kill || op == Op::Sigqueue;
 }
 
-bool is_halting(const Thread& thread) {
-  const Disturbance why = find_disturbance(thread.host_tid);
-  return why == Disturbance::Death || why == Disturbance::Stop;
-}
-
 }  // namespace
 
 Dispatcher::Dispatcher(os::EventLoop& loop, sysv::Caller& caller, Lives& lives, const Limits& limits,
@@ -99,6 +94,7 @@ void Dispatcher::return_call_files() {
 void Dispatcher::sweep(size_t count) {
   return_call_files();
   give_up_sleep_checks();
+  review_parked();
   for (count = std::min(count, thread_table_.size()); count > 0; --count) {
     if (Thread* thread = sweep_one()) review(*thread);
   }
@@ -107,6 +103,11 @@ void Dispatcher::sweep(size_t count) {
 void Dispatcher::on_call(const Ioctl& ioctl) {
   arrivals_.push_back(ioctl);
   has_new_arrivals_ = true;
+}
+
+bool Dispatcher::has_arrival(const Thread& thread) {
+  call_file_.catch_up();
+  return std::ranges::any_of(arrivals_, [&](const Ioctl& ioctl) { return ioctl.thread == thread.host_tid; });
 }
 
 bool Dispatcher::poll() {
@@ -154,7 +155,8 @@ bool Dispatcher::take(const Ioctl& ioctl, Time now) {
     precedence_.note(*thread, now);
     if (thread->call || precedence_.holds(*thread, thread->slot->began.load(), now)) return false;
     const bool passes = passes_gate(*thread);
-    const bool gives_up = thread->turn != 0 && (passes || ioctl.interrupted) && is_halting(*thread);
+    const bool gives_up =
+        thread->turn != 0 && (passes || ioctl.interrupted) && halts(find_disturbance(thread->host_tid));
     if (!passes && !gives_up) return false;
     thread->turn = 0;
     gives_up ? call_file_.answer(ioctl, kResubmit) : start(*thread, ioctl, now);

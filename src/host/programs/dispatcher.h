@@ -71,12 +71,19 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   void review_woken();
   void review(Thread& thread);
   void interrupt(Thread& thread, Disturbance why);
-  void park(Thread& thread);
   void restart(Thread& thread);
-  bool rejoin(Thread& thread, const Ioctl& ioctl);
-  size_t digest_of(const Thread& thread) const;
   bool must_yield_to_handler(Thread& thread);
   void end_interrupted(Thread& thread, bool has_slept);
+
+  // In dispatcher_parking.cpp.
+  void park(Thread& thread);
+  bool rejoin(Thread& thread, const Ioctl& ioctl);
+  void unpark(Thread& thread, const Ioctl& ioctl);
+  size_t digest_of(const Thread& thread) const;
+  void review_parked();
+  void review_parked(Thread& thread);
+  bool has_strayed(Thread& thread);
+  void withdraw(Thread& thread, Disturbance why);
 
   void give_up_sleep_checks();  // in dispatcher_states.cpp
 
@@ -86,6 +93,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   void dismiss(const Key& key);
   void dismiss_all(ProcessId process);
 
+  bool has_arrival(const Thread& thread);
   void take_arrivals(Time now);
   bool take(const Ioctl& ioctl, Time now);  // false if it must wait
   bool renew_rights(Thread& thread);

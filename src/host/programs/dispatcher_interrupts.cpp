@@ -1,14 +1,10 @@
 // What becomes of a call whose thread is woken as by a signal. The interrupt follows the call home, and ends
 // it only if it sleeps there. See journal/decisions/held-calls.md.
 
-#include <absl/hash/hash.h>
-
 #include "programs/dispatcher.h"
 
 namespace keyspan::programs {
 namespace {
-
-constexpr Duration kLongestParking = 1s;  // for a thread whose handler has jumped
 
 // A copy names its thread by id. So a killed thread is kept until that copy has surely found it.
 constexpr Duration kLongestCopy = 10s;
@@ -60,7 +56,6 @@ void Dispatcher::review(Thread& thread) {
   if (!thread.call) return;
   const Thread::Call& call = *thread.call;
   const sysv::CallId id = call.id;
-  if (!call.ioctl && clock_.now() >= call.parked_at + kLongestParking) return caller_.withdraw(id);
   if (!call.woken || !(call.inert || (may_sleep(call.op) && !call.interrupted))) return;
   if (call.copying_since != kNever && clock_.now() < call.copying_since + kLongestCopy) return;
   const Disturbance why = disturbance_of(thread);
@@ -85,21 +80,6 @@ void Dispatcher::interrupt(Thread& thread, Disturbance why) {
   caller_.interrupt(thread.call->id, EINTR);
 }
 
-// A sleeper that Linux would not have woken keeps its place. But it needs a new ioctl, for the sake of a new
-// interrupt. Until that comes its call is *parked*, and takes no offer.
-void Dispatcher::park(Thread& thread) {
-  Thread::Call& call = *thread.call;
-  call.is_catching_up = false;
-  if (call.interrupted || is_node_frozen()) return;
-  if (const Disturbance why = disturbance_of(thread); why != Disturbance::Ignored)
-    return interrupt(thread, why);
-  call.digest = digest_of(thread);
-  call.parked_at = clock_.now();
-  call.woken = call.excused = false;
-  thread.slot->parked.store(1);
-  restart(thread);
-}
-
 void Dispatcher::restart(Thread& thread) {
   Thread::Call& call = *thread.call;
   if (call.deadline != kNever)
@@ -107,59 +87,33 @@ void Dispatcher::restart(Thread& thread) {
   call_file_.restart(*std::exchange(call.ioctl, std::nullopt));
 }
 
-// True if the ioctl is for a call that was parked. Any other is a handler's, so the parked one is over.
-bool Dispatcher::rejoin(Thread& thread, const Ioctl& ioctl) {
-  if (!thread.call && !thread.unclaimed) return false;
-  const size_t digest = digest_of(thread);
-  if (thread.call && thread.call->digest == digest) {
-    thread.call->ioctl = ioctl;
-    thread.slot->parked.store(0);
-    thread.call->handled = thread.slot->frame.handled != 0;
-    if (thread.call->handled) interrupt(thread, Disturbance::Handler);
-    if (ioctl.interrupted) note_interrupt(thread);
-    return true;
-  }
-  if (thread.call) {
-    caller_.withdraw(thread.call->id);
-  } else if (thread.unclaimed->digest == digest) {
-    thread.call = Thread::Call{.op = thread.slot->frame.op, .ioctl = ioctl};
-    finish(thread, std::exchange(thread.unclaimed, std::nullopt)->result);
-    return true;
-  } else if (thread.unclaimed->result.value < 0) {
-    thread.unclaimed.reset();
-  }
-  return false;
-}
-
-size_t Dispatcher::digest_of(const Thread& thread) const {
-  const Frame frame = thread.slot->frame;
-  const absl::string_view data(reinterpret_cast<const char*>(thread.slot->data()),
-                               std::min(frame.length, thread.limits.capacity));
-  return absl::HashOf(frame.op, frame.id, frame.flags, frame.value, frame.size, data);
-}
-
 // For a call that has ended without effect.
 void Dispatcher::end_interrupted(Thread& thread, bool has_slept) {
   const Thread::Call& call = *thread.call;
-  if (!call.ioctl) return forget_call(thread);
-  if (call.yields_to_handler) return finish(thread, kHandleFirst);
-  if (!call.interrupted || !has_slept) return finish(thread, kResubmit);
+  const bool was_woken = call.interrupted && has_slept;
   // Without a handler, semop fails but the message calls start again.
-  const bool fails = call.op == Op::Semop && call.interrupted != Disturbance::Handler &&
+  const bool fails = was_woken && call.op == Op::Semop && call.interrupted != Disturbance::Handler &&
                      call.interrupted != Disturbance::Trap && call.interrupted != Disturbance::Death;
+  if (!call.ioctl) {
+    if (fails) thread.unclaimed = {call.digest, {-EINTR}};
+    return forget_call(thread);
+  }
+  if (call.yields_to_handler) return finish(thread, kHandleFirst);
+  if (!was_woken) return finish(thread, kResubmit);
   if (call.handled || fails) return finish(thread, -EINTR);
   restart(thread);
   forget_call(thread);
 }
 
-// A held thread runs, as far as anyone can tell.
+// A held thread runs, as far as anyone can tell. So does a parked call's, until it is seen elsewhere.
 bool Dispatcher::is_running(sysv::CallId call) {
   const auto found = calls_.find(call);
-  return found != calls_.end() && found->second->call->ioctl;
+  return found != calls_.end() && (found->second->call->ioctl || !found->second->call->interrupted);
 }
 
 bool Dispatcher::can_claim(sysv::CallId call) {
-  return is_running(call) && !must_yield_to_handler(*calls_.at(call));
+  const auto found = calls_.find(call);
+  return found != calls_.end() && found->second->call->ioctl && !must_yield_to_handler(*found->second);
 }
 
 // An offer may be younger than a signal, whose handler may jump past the result. A call yields only once, or
@@ -179,9 +133,8 @@ void Dispatcher::settle_signalled(int32_t target, const Thread* sender, std::fun
   const auto settle = [&](Thread& thread) {
     if (!thread.call || thread.call->id == 0 || thread.call->inert) return;
     if (!thread.call->ioctl) {
-      caller_.withdraw(thread.call->id);
-    } else if (const Disturbance why = find_disturbance(thread.host_tid);
-               why == Disturbance::Death || why == Disturbance::Stop) {
+      review_parked(thread);
+    } else if (const Disturbance why = find_disturbance(thread.host_tid); halts(why)) {
       interrupt(thread, why);
     } else {
       return;

@@ -32,11 +32,7 @@ void Dispatcher::check_sleep(int32_t tid, std::function<void(bool)> done) {
   }
   Thread* thread = thread_table_.find(tid);
   if (thread == nullptr) return done(true);
-  if (!thread->call) {
-    call_file_.catch_up();
-    const auto is_its = [&](const Ioctl& ioctl) { return ioctl.thread == thread->host_tid; };
-    return done(thread->slot->intended_since.load() == 0 && std::ranges::none_of(arrivals_, is_its));
-  }
+  if (!thread->call) return done(!has_arrival(*thread) && thread->slot->intended_since.load() == 0);
   const sysv::CallId call = thread->call->id;
   if (call == 0 || !may_block(*thread->slot, thread->call->op, thread->limits)) return done(false);
 

@@ -12,10 +12,12 @@ enum class Disturbance : uint8_t {
   Handler,
   Stop,
   Freeze,   // by cgroup v2
-  Trap,     // a stop that its tracer has asked for
-  Ignored,  // nothing, but it is traced, so even a signal that it ignores wakes it
+  Trap,     // a stop that a debugger has asked for
+  Ignored,  // nothing, but it is traced, so Keyspan's tracer or a signal that it ignores wakes it
   Unknown,  // such as cgroup v1's freezer, or a stop that is already over
 };
+
+constexpr bool halts(Disturbance why) { return why == Disturbance::Death || why == Disturbance::Stop; }
 
 // The first of those that applies.
 Disturbance find_disturbance(pid_t host_tid);

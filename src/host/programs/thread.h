@@ -25,6 +25,7 @@ struct Thread {
     std::optional<Ioctl> ioctl;  // that holds the thread; none while the call is parked
     size_t digest = 0;           // of the slot, as it was parked
     Time parked_at;
+    std::optional<Duration> processor_time;      // of the thread, at the first look since then
     Time copying_since = kNever;                 // see Dispatcher::finish_large
     bool handled = false;                        // as in Frame
     bool inert = true;                           // nobody else could tell if it were dropped

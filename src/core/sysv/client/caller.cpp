@@ -200,9 +200,9 @@ void Caller::submit(Pending& pending, ShardId shard, const Command& command) {
 
 void Caller::update(CallId call, const Pending& pending, Update::Verb verb) {
   Bytes command =
-      encode_command(Update{pending.kind, pending.object, call, verb, pending.interrupted, pending.offer});
-  verb == Update::Verb::Claim&& pending.assured ? port_.deposit(*pending.shard, std::move(command))
-                                                : port_.submit(*pending.shard, std::move(command));
+      encode_command(Update{pending.kind, pending.object, call, verb, pending.interrupted, pending.offer.id});
+  verb == Update::Verb::Claim&& pending.offer.assured ? port_.deposit(*pending.shard, std::move(command))
+                                                      : port_.submit(*pending.shard, std::move(command));
 }
 
 bool Caller::has_left(CallId call) const {
@@ -224,9 +224,10 @@ void Caller::catch_up(CallId call, std::function<void()> done) {
   const CallId id = ++last_id_;
   gatherer_.gather(
       id, Ping{id}, {*pending.shard},
-      [this, call, offer = pending.offer, expiries = pending.expiries, done = std::move(done)](const auto&) {
+      [this, call, offer = pending.offer.id, expiries = pending.expiries,
+       done = std::move(done)](const auto&) {
         const auto open = calls_.find(call);
-        if (open == calls_.end() || open->second.offer != offer || open->second.expiries != expiries)
+        if (open == calls_.end() || open->second.offer.id != offer || open->second.expiries != expiries)
           return catch_up(call, done);
         open->second.claiming ? open->second.followers.push_back(done) : done();
       });
@@ -245,13 +246,19 @@ void Caller::confirm_attach(int32_t segment, CallId attach) {
 
 void Caller::set_frozen(bool frozen) {
   frozen_ = frozen;
-  if (frozen) return;
-  for (const auto& [kind, object] : std::exchange(declined_, {}))
-    port_.submit(shard_of_id(settings_, object),
-                 encode_command(Update{kind, object, 0, Update::Verb::Resume}));
-  for (CallId call : std::exchange(deferred_, {})) {
-    if (const auto open = calls_.find(call); open != calls_.end() && !open->second.withdrawn) claim(call);
+  if (!frozen) {
+    for (const auto& [kind, object] : std::exchange(declined_, {}))
+      port_.submit(shard_of_id(settings_, object),
+                   encode_command(Update{kind, object, 0, Update::Verb::Resume}));
   }
+  for (const CallId call : std::exchange(deferred_, {})) answer_offer(call);
+}
+
+void Caller::set_parked(CallId call, bool parked) {
+  const auto found = calls_.find(call);
+  if (found == calls_.end()) return;
+  found->second.parked = parked;
+  if (deferred_.erase(call) != 0) answer_offer(call);
 }
 
 // ---- Notices ----
@@ -306,6 +313,9 @@ void Caller::on_done(CallId call, Done done) {
   }
   if (pending.searched && done.value >= 0 && !done.created)
     keys_.note_miss(*pending.searched, pending.kind, static_cast<int32_t>(done.value));
+  // A removal does not wait for the offer of a zero.
+  if (done.value == -EIDRM && pending.offer.firm && !pending.withdrawn && deferred_.contains(call))
+    done.value = 0;
   // On Linux a stopped thread is not asleep, so it does not see the removal until it calls again.
   if (done.value == -EIDRM && !frozen_ && !pending.waiter->is_running(call)) done.value = -kNeverSlept;
   Result result{done.value, std::move(done.data), done.segment.value_or(SegmentInfo{})};
@@ -314,15 +324,23 @@ void Caller::on_done(CallId call, Done done) {
 }
 
 void Caller::on_offer(CallId call, const Offer& offer) {
-  if (calls_.at(call).withdrawn || std::exchange(calls_.at(call).offer, offer.id) == offer.id) return;
-  calls_.at(call).assured = offer.assured;
-  if (!frozen_) {
-    if (claim(call) && offer.firm) finish(call, {});
-  } else if (offer.counted) {
+  Pending& pending = calls_.at(call);
+  if (pending.withdrawn || pending.offer.id == offer.id) return;
+  pending.offer = offer;
+  answer_offer(call);
+}
+
+void Caller::answer_offer(CallId call) {
+  const auto found = calls_.find(call);
+  if (found == calls_.end() || found->second.withdrawn) return;
+  const Pending& pending = found->second;
+  if (frozen_ && !pending.offer.counted) {
+    declined_.emplace(pending.kind, pending.object);
+    update(call, pending, Update::Verb::Decline);
+  } else if (frozen_ || pending.parked) {
     deferred_.insert(call);
   } else {
-    declined_.emplace(calls_.at(call).kind, calls_.at(call).object);
-    update(call, calls_.at(call), Update::Verb::Decline);
+    claim(call);
   }
 }
 
@@ -348,16 +366,13 @@ void Caller::check_after_wait(const Invoke& invoke) {
     withdraw(invoke.id);
 }
 
-bool Caller::claim(CallId call) {
-  if (!calls_.at(call).waiter->can_claim(call)) {
-    withdraw(call);
-    return false;
-  }
+void Caller::claim(CallId call) {
+  if (!calls_.at(call).waiter->can_claim(call)) return withdraw(call);
   update(call, calls_.at(call), Update::Verb::Claim);
   Pending& pending = calls_.at(call);
   pending.claiming = true;
   if (pending.thread) pages_.wake(*pending.thread);
-  return true;
+  if (calls_.at(call).offer.firm) finish(call, {});
 }
 
 void Caller::on_question(ShardId shard, const AskRecount& question) {
@@ -392,6 +407,7 @@ std::vector<CallId> Caller::calls_where(const std::function<bool(const Pending&)
 
 void Caller::finish(CallId call, Result result) {
   const Pending pending = std::move(calls_.extract(call).mapped());
+  deferred_.erase(call);
   GetCoalescer::Arrival arrival = get_coalescer_.arrive(call);
   if (arrival.next) {
     check_after_wait(*arrival.next);

@@ -91,6 +91,10 @@ class Caller final : public ShardClient {
   // that is never, so set a limit.
   void catch_up(CallId call, std::function<void()> done);
 
+  // Nobody knows yet whether a parked call's thread will come back to it. The call keeps its place, and its
+  // offer waits until it is unparked or withdrawn. Unparking may end it.
+  void set_parked(CallId call, bool parked);
+
   // Without one, a home's questions are answered from what has been reported.
   void set_recounter(Recounter recounter) { recounter_ = std::move(recounter); }
 
@@ -179,9 +183,9 @@ class Caller final : public ShardClient {
     int32_t object = 0;
     std::optional<ShardId> shard;  // the one that owes it a notice
     int interrupted = 0;
-    OfferId offer;  // the last one answered
+    Offer offer;  // the last
     bool probed = false;
-    bool assured = false;  // that offer is
+    bool parked = false;
     Time alarm = kNever;
     std::optional<Expiry> expiry;    // also times the calls that carry none
     std::optional<Invoke> expiring;  // as last sent, if it does
@@ -222,7 +226,8 @@ class Caller final : public ShardClient {
   void on_probe(CallId call);
   void on_expired(CallId call, const Expired& expired);
   void check_after_wait(const Invoke& invoke);
-  bool claim(CallId call);  // its last offer; false if it is withdrawn instead
+  void answer_offer(CallId call);
+  void claim(CallId call);
   void on_question(ShardId shard, const AskRecount& question);
   void on_permit_needed(CallId call, NeedPermit need);
   void on_verdict(CallId call, const Verdict& verdict);
@@ -254,7 +259,7 @@ class Caller final : public ShardClient {
   std::function<void(CallId)> on_save_end_;
   GetCoalescer get_coalescer_;
   absl::btree_set<std::pair<Kind, int32_t>> declined_;  // objects
-  absl::btree_set<CallId> deferred_;                    // counted sleepers, whose offers wait for the thaw
+  absl::btree_set<CallId> deferred_;                    // their offers wait for a thaw or an unparking
   EndBarrier ends_;
   absl::flat_hash_map<CallId, std::function<void()>> unseen_ends_;
   UndoQueue undo_queue_;

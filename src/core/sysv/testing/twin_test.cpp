@@ -283,8 +283,12 @@ enum class Style : uint8_t { Mixed, Locks, Barriers, Pairs };
 class RandomRun {
  public:
   // With `outside`, exits and stops come often, and everyone knows of each as soon as the kernel lets it go.
-  RandomRun(Kind kind, uint64_t seed, bool outside, Style style)
-      : kind_(kind), style_(style), outside_(outside), cluster_(TestCluster::few_shards(1), seed) {
+  RandomRun(Kind kind, uint64_t seed, bool outside, Style style, bool parks)
+      : kind_(kind),
+        style_(style),
+        outside_(outside),
+        parks_(parks),
+        cluster_(TestCluster::few_shards(1), seed) {
     cluster_.check_snapshots = seed % 8 == 0;
     one_in_ = seed % 3 == 0 ? 6 : 2;  // with fewer long calls, semaphores more often stand apart
     id_ = make(cluster_, kind, kSemaphores);
@@ -300,6 +304,10 @@ class RandomRun {
     for (int round = 0; round < 12 && judge_.consistent(); ++round) {
       for (int action = 0; action < 25; ++action) act();
       cluster_.settle();
+      while (std::ranges::count(parked_, true) > 0) {
+        for (int index = 0; index < kThreads; ++index) unpark(index);
+        cluster_.settle();
+      }
       judge_.quiet();
       if (const int index = pick(kThreads); busy_[index]) stop(index);
     }
@@ -311,6 +319,21 @@ class RandomRun {
     judge_.signalled(index);
     threads_[index]->running = false;
     cluster_.node(threads_[index]->node).caller.withdraw(threads_[index]->call);
+  }
+
+  void park(int index) {
+    const Thread& thread = *threads_[index];
+    Caller& caller = cluster_.node(thread.node).caller;
+    caller.catch_up(thread.call, [this, index, &thread, &caller, call = thread.call] {
+      if (thread.call != call || thread.result) return;
+      parked_[index] = true;
+      caller.set_parked(call, true);
+    });
+  }
+
+  void unpark(int index) {
+    if (std::exchange(parked_[index], false))
+      cluster_.node(threads_[index]->node).caller.set_parked(threads_[index]->call, false);
   }
 
   int pick(int count) { return static_cast<int>(cluster_.random() % count); }
@@ -326,6 +349,10 @@ class RandomRun {
       cluster_.deliver();
     } else if (!busy_[index]) {
       kind_ == Kind::Set&& pick(outside_ ? 5 : 12) == 0 ? exit(index) : call(index);
+    } else if (parked_[index] && pick(3) == 0) {
+      pick(3) == 0 ? stop(index) : unpark(index);
+    } else if (parks_ && !parked_[index] && pick(3) == 0) {
+      park(index);
     } else if (pick(outside_ ? 5 : 10) == 0) {
       judge_.signalled(index);
       cluster_.interrupt(*threads_[index], EINTR);
@@ -351,7 +378,7 @@ class RandomRun {
       } else {
         judge_.returned(index, value, intent.as<Receive>() != nullptr && value >= 0 ? thread.text() : "");
       }
-      busy_[index] = false;
+      busy_[index] = parked_[index] = false;
     };
     cluster_.begin(thread, request);
   }
@@ -425,24 +452,26 @@ class RandomRun {
   Kind kind_;
   Style style_;
   bool outside_;
+  bool parks_;
   TestCluster cluster_;
   int32_t id_ = 0;
   Judge judge_;
   std::array<Thread*, kThreads> threads_{};
   std::array<bool, kThreads> busy_{};
+  std::array<bool, kThreads> parked_{};
   int sent_ = 0;
   int one_in_ = 0;
 };
 
 // --gtest_repeat with --gtest_shuffle draws fresh seeds.
-void compare_with_model(Kind kind, bool outside = false, Style style = Style::Mixed) {
+void compare_with_model(Kind kind, bool outside = false, Style style = Style::Mixed, bool parks = false) {
   checks_every_step = true;
   const absl::Cleanup stop_checking = [] { checks_every_step = false; };
   const uint64_t first =
       GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() * 1000ULL : 0;
-  const int runs = style == Style::Mixed ? 1000 : 200;
+  const int runs = style == Style::Mixed && !parks ? 1000 : 200;
   for (uint64_t seed = first; seed < first + runs; ++seed) {
-    RandomRun run(kind, seed, outside, style);
+    RandomRun run(kind, seed, outside, style, parks);
     EXPECT_TRUE(run.run()) << "seed " << seed;
   }
 }
@@ -455,6 +484,11 @@ TEST(Twin, BarriersActLikeOneMachine) { compare_with_model(Kind::Set, false, Sty
 TEST(Twin, BarriersDoWhenNewsTakesOtherRoutes) { compare_with_model(Kind::Set, true, Style::Barriers); }
 TEST(Twin, PairsActLikeOneMachine) { compare_with_model(Kind::Set, false, Style::Pairs); }
 TEST(Twin, QueuesActLikeOneMachine) { compare_with_model(Kind::Queue); }
+
+TEST(Twin, ParkingChangesNothing) {
+  for (const Style style : {Style::Mixed, Style::Locks}) compare_with_model(Kind::Set, false, style, true);
+  compare_with_model(Kind::Queue, false, Style::Mixed, true);
+}
 
 }  // namespace
 }  // namespace keyspan::sysv
