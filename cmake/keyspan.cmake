@@ -34,6 +34,8 @@ function(keyspan_bpf name)
   add_custom_command(OUTPUT ${compiled} DEPENDS ${name}.bpf.c ${ARGN}
     COMMAND ${BPF_COMPILER} -target bpf -O2 -g -Wall -Werror -I${PROJECT_SOURCE_DIR}/src/host
       -idirafter /usr/include/${CMAKE_LIBRARY_ARCHITECTURE} -c ${CMAKE_CURRENT_SOURCE_DIR}/${name}.bpf.c -o ${compiled})
+  # A command that only a library asks for would wait until that library's dependencies are built.
+  add_custom_target(${stem}_bpf DEPENDS ${compiled})
   set_source_files_properties(${name}.cpp PROPERTIES OBJECT_DEPENDS ${compiled}
     COMPILE_DEFINITIONS KEYSPAN_BPF_FOLDER="${CMAKE_CURRENT_BINARY_DIR}")
 endfunction()

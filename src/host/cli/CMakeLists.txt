@@ -1,7 +1,11 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-add_executable(keyspan ${sources})
-target_link_libraries(keyspan PRIVATE ks_admin ks_spread ks_sysv ks_warden)
-target_compile_definitions(keyspan PRIVATE KEYSPAN_VERSION="${PROJECT_VERSION}")
+# Apart from the program, so that compiling them does not wait for the programs that it starts.
+add_library(keyspan_objects OBJECT ${sources})
+set_target_properties(keyspan_objects PROPERTIES POSITION_INDEPENDENT_CODE OFF COMPILE_FLAGS -fPIE)
+target_link_libraries(keyspan_objects PUBLIC ks_admin ks_spread ks_sysv ks_warden)
+target_compile_definitions(keyspan_objects PRIVATE KEYSPAN_VERSION="${PROJECT_VERSION}")
+add_executable(keyspan)
+target_link_libraries(keyspan PRIVATE keyspan_objects)
 
 file(GLOB sources CONFIGURE_DEPENDS enter/*.cpp)
 add_executable(keyspan-enter ${sources})
