@@ -45,7 +45,7 @@ bool is_negative(uint64_t value, size_t size) { return extend_sign(value, size) 
 __m128 combine(Combination how, __m128 left, __m128 right, uint32_t& mxcsr) {
   const uint32_t usual = _mm_getcsr();
   switch (how) {
-    KS_COMBINATIONS(KS_COMBINE)
+    KS_COMBINATIONS(KS_COMBINE)  // NOLINT(bugprone-branch-clone): it does not compare the assembly
     default:
       return left;
   }
