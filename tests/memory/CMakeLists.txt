@@ -12,4 +12,4 @@ foreach(library hidden_limit other_kernel)
   set_target_properties(memory_${library} PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
 endforeach()
 
-keyspan_pytests(memory CORES 3 LONG mappings sleepers pinned budget releases)
+keyspan_pytests(memory CORES 3 LONG mappings sleepers pinned budget releases lost_pages postgres turns private_copies)
