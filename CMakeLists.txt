@@ -24,6 +24,9 @@ include(cmake/keyspan.cmake)
 file(GLOB components CONFIGURE_DEPENDS
   src/core/*/CMakeLists.txt src/host/*/CMakeLists.txt src/sim/CMakeLists.txt
   examples/*/CMakeLists.txt tests/*/CMakeLists.txt bench/CMakeLists.txt)
+# Ninja builds in this order, and each of these has a file that takes minutes to compile.
+list(PREPEND components ${PROJECT_SOURCE_DIR}/src/core/sysv/CMakeLists.txt ${PROJECT_SOURCE_DIR}/tests/fuzz/CMakeLists.txt)
+list(REMOVE_DUPLICATES components)
 foreach(component ${components})
   cmake_path(GET component PARENT_PATH directory)
   add_subdirectory(${directory})
