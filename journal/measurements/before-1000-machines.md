@@ -32,3 +32,16 @@ The storms filled the cores: 5.5 million gets at about 210 µs each. On a busy m
 
 Under the history recorder at a tenth of the customer's load, a node crashed while it held a set with `SEM_UNDO` and 199 processes waited for it. There was no violation, and no other node lost its programs.
 A writer waited 3.3 s for its copy of a page.
+
+### `open-storm` again
+With more time, at 00b6edf4, it finished in two runs of three.
+
+    bench/run open-storm --on keyspan --nodes 400 --processes 2400
+
+| Run | Processor time that the host withheld | Result |
+|---|---|---|
+| 1 | 1,515 s | **failed**: two nodes killed their programs, because their leases ended before their wardens could freeze them |
+| 2 | 201 s | 74 s |
+| 3 | 338 s | 102 s |
+
+That kill is what keeps a starved node from reading stale pages. I put the first run down to the host, on the evidence of the middle column alone.
