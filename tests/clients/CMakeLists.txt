@@ -37,6 +37,7 @@ client(patcher-in-library ${CMAKE_CURRENT_BINARY_DIR}/empty.c)  # its main is th
 target_link_libraries(patcher-in-library PRIVATE patcher_library)
 client(pinner pinner.c)
 client(heir-static heir.c STATIC)
+client(quitter quitter.c)
 client(orphaner-static orphaner.c STATIC)
 client(restarter restarter.c)
 client(restarter-static restarter.c STATIC)

@@ -7,12 +7,15 @@ import os
 import select
 import signal
 import struct
+import subprocess
 from pathlib import Path
 
 import pytest
 from localcluster import BIN, LocalCluster, eventually
+from support import program_of
 from test_ends import HOLD, VICTIM, WHY_IT_WAITS, Puppet, World, world  # noqa: F401 (a fixture)
 
+CLIENTS = BIN.parent / "tests/clients"
 SET = "libc.semget({key}, 1, 0o1600)"
 PAGES = 200
 HABITS = {
@@ -76,6 +79,23 @@ def test_held_exits_hold_no_other_and_say_why(world):
     assert world.observer(f"semctl({id}, GETVAL)") == 0
 
 
+def test_a_threaded_exit_holds_no_other_whichever_thread_is_last(world):
+    id, count = world.set(0), 40
+    parent = world.machines.start(VICTIM, [CLIENTS / "quitter", id, count], stdin=subprocess.PIPE)
+    eventually(lambda: world.observer(f"semctl({id}, GETVAL)") == count)
+    children = Path("/proc/{0}/task/{0}/children".format(program_of(parent))).read_text().split()
+    with_one_thread = lambda: sum(os.listdir(f"/proc/{child}/task") == [child] for child in children)  # noqa: E731
+    world.machines.drill("cut", VICTIM)
+    with parent.stdin:
+        for ended in range(1, count + 1):
+            print(file=parent.stdin, flush=True)
+            eventually(lambda ended=ended: with_one_thread() == ended)
+    assert world.victim("os.system('true')") == 0
+    assert not any(") Z " in Path(f"/proc/{child}/stat").read_text() for child in children)
+    world.machines.drill("heal")
+    assert (parent.wait(60), world.observer(f"semctl({id}, GETVAL)")) == (0, 0)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: bare-exit-holds-others")
 def test_a_held_exit_holds_no_other_after_mlockall(world):
     id, neighbour = world.set(1), world.spawn(VICTIM)
@@ -90,7 +110,7 @@ def test_a_held_exit_holds_no_other_after_mlockall(world):
 def test_a_static_child_that_has_made_no_call_holds_no_other_exit(world, tmp_path):
     id, life = world.segment(), tmp_path / "life"
     os.mkfifo(life)
-    parent = world.machines.start(VICTIM, [BIN.parent / "tests/clients/heir-static", str(id), life])
+    parent = world.machines.start(VICTIM, [CLIENTS / "heir-static", str(id), life])
     with life.open("wb", buffering=0) as pipe:
         world.machines.drill("cut", VICTIM)
         pipe.write(b"x")

@@ -36,20 +36,37 @@ void ExitWords::on_read(fuse::Request request, uint64_t, uint32_t size) {
   if (size != kPageSize) return fail(request.id, EINVAL);
   const std::optional<proc::Status> status = proc::status(request.thread);
   const Process* process = status ? lives_.find_by_pid(status->pid) : nullptr;
-  if (has_let_go_ || process == nullptr || process->host_pid != status->host_pid || holds(process->pid))
+  if (has_let_go_ || process == nullptr || process->host_pid != status->host_pid ||
+      held_.contains(process->pid))
     return answer(request);
   held_[process->pid] = {request, process->host_pid, loop_.turn_time()};
+  if (at_gate_ && at_gate_->pid == process->pid) look_at_gate(loop_.turn_time());
   look_at(process->pid, loop_.turn_time());
+}
+
+void ExitWords::on_gate(int32_t pid, std::function<void()> let_go) {
+  at_gate_ = {pid, loop_.turn_time(), std::move(let_go)};
+  look_at_gate(loop_.turn_time());
+}
+
+void ExitWords::look_at_gate(Time now) {
+  const int32_t pid = at_gate_->pid;
+  const Process* process = held_.contains(pid) ? nullptr : lives_.find_by_pid(pid);
+  if (process != nullptr && !process->memory.gone() && proc::has_memory(process->host_pid))
+    return look_again(at_gate_->since, now);
+  std::function<void()> let_go = std::exchange(at_gate_, std::nullopt)->let_go;
+  held_.contains(pid) ? let_go() : lives_.hold_exit(pid, std::move(let_go));
+}
+
+void ExitWords::look_again(Time since, Time now) {
+  next_look_ = std::min(next_look_, now + std::clamp((now - since) / 4, kShortestWait, kLongestWait));
 }
 
 void ExitWords::look_at(int32_t pid, Time now) {
   Held& held = held_.at(pid);
   const proc::Departure departure = proc::departure_of(held.host_pid, held.request.thread);
   if (departure == proc::Departure::None) return release(pid);
-  if (departure == proc::Departure::Unclear) {
-    next_look_ = std::min(next_look_, now + std::clamp((now - held.since) / 4, kShortestWait, kLongestWait));
-    return;
-  }
+  if (departure == proc::Departure::Unclear) return look_again(held.since, now);
   held.has_begun = true;
   if (lives_.may_have_adjustments(pid)) {
     const std::filesystem::path mark = marks_ / std::to_string(pid);
@@ -66,6 +83,7 @@ void ExitWords::poll(Time now) {
     if (!held.has_begun) unclear.push_back(pid);
   }
   for (const int32_t pid : unclear) look_at(pid, now);
+  if (at_gate_) look_at_gate(now);
 }
 
 void ExitWords::release(int32_t pid) {

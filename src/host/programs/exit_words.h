@@ -18,7 +18,10 @@ class ExitWords final : fuse::Mount, fuse::File {
   ExitWords(os::EventLoop& loop, Lives& lives, const std::filesystem::path& run_dir);
 
   int descriptor() const { return opened_.get(); }  // for programs to map
-  bool holds(int32_t pid) const { return held_.contains(pid); }
+
+  // Server::hold_exit. The gate holds the node's later exits too, so a process stays there only if none of
+  // its other threads is held at a word, or could still come to one.
+  void on_gate(int32_t pid, std::function<void()> let_go);
 
   void poll(Time now);
   Time next_look() const { return next_look_; }
@@ -35,8 +38,16 @@ class ExitWords final : fuse::Mount, fuse::File {
     bool has_begun = false;  // until then it waits for its process's other threads
   };
 
+  struct AtGate {
+    int32_t pid = 0;
+    Time since;
+    std::function<void()> let_go;
+  };
+
   void on_read(fuse::Request request, uint64_t offset, uint32_t size) override;
   void look_at(int32_t pid, Time now);
+  void look_at_gate(Time now);
+  void look_again(Time since, Time now);
   void release(int32_t pid);
   void answer(fuse::Request request);
 
@@ -45,6 +56,7 @@ class ExitWords final : fuse::Mount, fuse::File {
   const os::Fd opened_;
   const std::filesystem::path marks_;  // see abi/undo_marks.h
   absl::btree_map<int32_t, Held> held_;
+  std::optional<AtGate> at_gate_;  // it waits for its process's other threads
   Time next_look_ = kNever;
   bool has_let_go_ = false;
 };

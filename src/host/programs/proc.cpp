@@ -17,14 +17,12 @@
 #include <cstring>
 
 #include "os/proc.h"
+#include "programs/stamp.h"
 
 namespace keyspan::programs::proc {
 namespace {
 
 constexpr uint64_t kExitingFlag = 4;  // the kernel's PF_EXITING
-
-// With PF_POSTCOREDUMP and PF_SIGNALED. While a core is written, the dead threads have only those.
-constexpr uint64_t kDyingFlags = kExitingFlag | 0x8 | 0x400;
 
 template <class Number>
 std::vector<Number> numbers(absl::string_view text) {
@@ -46,7 +44,6 @@ absl::string_view field_of(absl::string_view text, absl::string_view label) {
 struct Stat {
   char state = 'X';
   uint64_t flags = kExitingFlag;
-  uint64_t pending_signals = 0;  // the thread's own, which include a fatal signal sent to its process
 };
 
 std::optional<Stat> read_stat(const os::Fd& file) {
@@ -58,22 +55,15 @@ std::optional<Stat> read_stat(const os::Fd& file) {
   Stat stat{.state = text[0]};
   int field = 3;  // as proc(5) numbers them
   for (absl::string_view word : absl::StrSplit(text, ' ')) {
-    if (field == 9) std::ignore = absl::SimpleAtoi(word, &stat.flags);
-    if (field++ == 31 && absl::SimpleAtoi(word, &stat.pending_signals)) break;
+    if (field++ == 9 && absl::SimpleAtoi(word, &stat.flags)) break;
   }
   return stat;
 }
 
-os::Fd open_stat(pid_t pid, pid_t tid) { return os::open_proc(pid, fmt::format("task/{}/stat", tid)); }
-
 bool is_exiting(pid_t pid, pid_t tid) {
-  const os::Fd file = open_stat(pid, tid);
+  const os::Fd file = os::open_proc(pid, fmt::format("task/{}/stat", tid));
   if (!file) return errno == ENOENT || errno == ESRCH;
   return (read_stat(file).value_or(Stat{}).flags & kExitingFlag) != 0;
-}
-
-bool is_dying(const std::optional<Stat>& stat) {
-  return !stat || (stat->flags & kDyingFlags) != 0 || (stat->pending_signals >> (SIGKILL - 1) & 1) != 0;
 }
 
 }  // namespace
@@ -201,6 +191,15 @@ bool has_ended(pid_t pid) {
   return std::ranges::all_of(os::threads_of(pid), listed) && is_exiting(pid, pid);
 }
 
+// A listing can skip a thread while another ends, so it counts only if the next is the same.
+bool has_memory(pid_t pid, pid_t except) {
+  const auto has = [&](pid_t tid) {
+    return tid != except && atol(os::read_proc(pid, fmt::format("task/{}/statm", tid)).c_str()) != 0;
+  };
+  const std::vector<pid_t> threads = os::threads_of(pid);
+  return std::ranges::any_of(threads, has) || (threads.size() > 1 && os::threads_of(pid) != threads);
+}
+
 Departure departure_of(pid_t pid, pid_t tid) {
   if (!is_exiting(pid, tid)) {
     const std::string call = os::read_proc(pid, fmt::format("task/{}/syscall", tid));
@@ -208,17 +207,8 @@ Departure departure_of(pid_t pid, pid_t tid) {
     const int number = atoi(call.c_str());
     return number == SYS_execve || number == SYS_execveat ? Departure::Exec : Departure::None;
   }
-  const auto lives_on = [&](pid_t other) {
-    return other != tid && !is_dying(read_stat(open_stat(pid, other)));
-  };
-  if (lives_on(pid)) return Departure::None;
-  const std::vector<pid_t> threads = os::threads_of(pid);
-  if (std::ranges::any_of(threads, lives_on)) return Departure::None;
-  const auto has_memory = [&](pid_t other) {
-    return other != tid && atol(os::read_proc(pid, fmt::format("task/{}/statm", other)).c_str()) != 0;
-  };
-  const bool is_last = threads.size() == 1 || (std::ranges::none_of(threads, has_memory) && has_ended(pid));
-  return is_last ? Departure::Exit : Departure::Unclear;
+  if (!is_process_ending(tid)) return Departure::None;
+  return has_memory(pid, tid) ? Departure::Unclear : Departure::Exit;
 }
 
 bool sleeps_by_itself(int node_proc, int32_t tid) {

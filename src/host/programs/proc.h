@@ -67,6 +67,9 @@ bool has_own_undo_list(pid_t pid, pid_t tid);  // apart from that of its process
 // Whether every thread has begun to exit.
 bool has_ended(pid_t pid);
 
+// Whether any thread but `except` has yet to give up the process's memory.
+bool has_memory(pid_t pid, pid_t except = 0);
+
 // Why a thread that is held in the kernel is reading its memory. With Exit or Exec, it is the last of its
 // process's threads to use that memory. With Unclear, ask again.
 enum class Departure : uint8_t { None, Unclear, Exit, Exec };

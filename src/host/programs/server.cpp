@@ -207,8 +207,7 @@ void Server::add_observer(ProcessObserver& observer) { parts_->lives.add_observe
 void Server::remove_observer(ProcessObserver& observer) { parts_->lives.remove_observer(observer); }
 
 void Server::hold_exit(int32_t pid, std::function<void()> let_go) {
-  if (parts_->exit_words.holds(pid)) return let_go();  // by another thread
-  parts_->lives.hold_exit(pid, std::move(let_go));
+  parts_->exit_words.on_gate(pid, std::move(let_go));
 }
 
 bool Server::holds_exits() const { return parts_->lives.holds_any() && !parts_->exit_words.has_let_go(); }

@@ -65,6 +65,7 @@ struct hrtimer {
   __s64 _softexpires;
 };
 struct signal_struct {
+  unsigned flags;
   struct hlist_head posix_timers;  // in older kernels, a ring
   struct hrtimer real_timer;
 };
@@ -142,6 +143,7 @@ static __s64 until_alarm(const struct signal_struct* signal) {
 SEC("raw_tp/none") int read_stamp(void* unused) {
   call.stamp = call.job_control = 0;
   const struct task_struct* task = find_thread(call.thread);
+  call.process_flags = BPF_CORE_READ(task, signal, flags);
   if (task == NULL || (BPF_CORE_READ(task, flags) & kExiting) != 0) return 0;
   call.job_control = BPF_CORE_READ(task, jobctl);
   call.until_alarm = until_alarm(BPF_CORE_READ(task, signal));

@@ -46,6 +46,11 @@ pid_t find_last_child(pid_t host_tid) {
   return static_cast<pid_t>(probe().call->outer);
 }
 
+bool is_process_ending(pid_t host_tid) {
+  constexpr uint32_t kGroupExit = 4;  // in linux/sched/signal.h
+  return (examine(host_tid).process_flags & kGroupExit) != 0;
+}
+
 void CredentialStamp::load() {
   if (!CredentialStamp(gettid()).holds())
     throw std::runtime_error("cannot read a thread's credentials through BPF");

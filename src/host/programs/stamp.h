@@ -15,6 +15,10 @@ pid_t find_host_thread(pid_t neighbour, pid_t tid);
 // answer may be any number.
 pid_t find_last_child(pid_t host_tid);
 
+// Whether the thread's whole process is bound to end. /proc does not show that of a thread that has just
+// called exit_group or taken a fatal signal.
+bool is_process_ending(pid_t host_tid);
+
 // A digest of a thread's identity and of all that its Rights depend on, as the kernel had them at one moment.
 // It is cheap enough to check at every call, which /proc is not. For one thread of the agent.
 class CredentialStamp {
