@@ -38,13 +38,15 @@ std::vector<pid_t> threads_of(pid_t thread) {
   return ids_in(AT_FDCWD, fmt::format("/proc/{}/task", thread).c_str());
 }
 
-bool is_direct(pid_t thread, int descriptor) {
+int flags_of(pid_t thread, int descriptor) {
   const std::string info = read_proc(thread, "fdinfo/" + std::to_string(descriptor));
   constexpr std::string_view kLabel = "flags:";
   const size_t label = info.find(kLabel);
-  return label != std::string::npos &&
-         (std::strtol(&info[label + kLabel.size()], nullptr, 8) & O_DIRECT) != 0;
+  return label == std::string::npos ? 0
+                                    : static_cast<int>(std::strtol(&info[label + kLabel.size()], nullptr, 8));
 }
+
+bool is_direct(pid_t thread, int descriptor) { return (flags_of(thread, descriptor) & O_DIRECT) != 0; }
 
 std::optional<uint64_t> auxiliary_value(pid_t thread, uint64_t type) {
   const std::string vector = read_proc(thread, "auxv");

@@ -24,6 +24,9 @@ std::vector<pid_t> ids_in(int base, const char* path);
 // Every thread of its process, oldest first.
 std::vector<pid_t> threads_of(pid_t thread);
 
+// As F_GETFL would give them to the thread.
+int flags_of(pid_t thread, int descriptor);
+
 // Whether a descriptor of its is open for direct I/O.
 bool is_direct(pid_t thread, int descriptor);
 

@@ -1,5 +1,6 @@
 #include "warden/transfer.h"
 
+#include <fmt/format.h>
 #include <linux/aio_abi.h>
 #include <poll.h>
 #include <sys/ioctl.h>
@@ -15,6 +16,7 @@
 
 #include "os/event_loop.h"
 #include "os/pidfd.h"
+#include "os/proc.h"
 #include "os/ptrace.h"
 #include "warden/lines.h"
 
@@ -170,14 +172,18 @@ os::Fd Transfer::copy_file() const {
 bool Transfer::waits_for_all() {
   const uint64_t call = first_.orig_rax;
   if (call == SYS_getrandom || call == SYS_io_getevents) return true;
-  const os::Fd file = copy_file();
-  struct statx kind{};  // from the cache, since the file may be one that the agent serves
-  if (statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE, &kind) != 0 ||
-      (fcntl(file.get(), F_GETFL) & O_NONBLOCK) != 0)
+  // From the cache, and with no copy to close, since the file's server may be waiting for the agent.
+  const auto descriptor = static_cast<int>(first_.rdi);
+  const std::string path = fmt::format("/proc/{}/fd/{}", thread_, descriptor);
+  struct statx kind{};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE, &kind) != 0 ||
+      (os::flags_of(thread_, descriptor) & O_NONBLOCK) != 0)
     return false;
   if (call == SYS_read) return S_ISCHR(kind.stx_mode) && kind.stx_rdev_major == kMemoryDevices;
   if (!S_ISSOCK(kind.stx_mode)) return !S_ISREG(kind.stx_mode) || call == SYS_sendfile;
 
+  const os::Fd file = copy_file();
+  if (!file) return false;
   if (option_of<int>(file, SO_TYPE) == SOCK_STREAM) {
     is_sandboxed_ = has_own_filter(thread_);
     const auto timeout = option_of<timeval>(file, receives() ? SO_RCVTIMEO : SO_SNDTIMEO);
