@@ -99,11 +99,12 @@ def test_a_log_takes_writes_by_other_ways_and_from_a_workers_workers(cluster, fo
     """)
 
 
-def test_a_worker_that_polls_takes_only_what_it_reads(cluster, folder):
-    agree(cluster, folder, """
+@pytest.mark.parametrize("file", ["0", "os.dup(0)", "os.dup2(0, 400)", "os.open('/dev/stdin', os.O_NONBLOCK)"])
+def test_a_worker_that_polls_takes_only_what_it_reads(cluster, folder, file):
+    agree(cluster, folder, f"""
         out, into = os.pipe(); os.dup2(out, 0)
         os.write(into, b"abcdef"); os.close(into)
-        wait(start("import select; select.select([0], [], []); say(os.read(0, 2))"))
+        wait(start("import select; file = {file}; select.select([file], [], []); say(os.read(file, 2))"))
         say(read_all(0))
     """)
 
@@ -202,12 +203,17 @@ def test_a_stop_reaches_every_thread_of_a_worker_that_is_writing(cluster, folder
     """)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: spread-pipe-comes-late")
-def test_output_through_a_copied_descriptor_is_there_when_a_file_announces_it(cluster, folder):
-    agree(cluster, folder, """
-        out, into = pipe(); os.set_blocking(out, False); os.set_inheritable(out, False)
+@pytest.mark.parametrize("write", [
+    "os.write(os.dup2(9, 400), bytes(20000))",
+    "os.writev(os.open('/dev/fd/9', os.O_WRONLY), [bytes(10000)] * 2)",
+    pytest.param("os.sendfile(9, os.open('worker', 0), 0, 4000)",
+                 marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: spread-pipe-comes-late")),
+], ids=["dup2", "open", "sendfile"])
+def test_output_by_another_way_is_there_when_a_file_announces_it(cluster, folder, write):
+    agree(cluster, folder, f"""
+        out, into = os.pipe(); os.set_blocking(out, False)
         gate = libc.semget(0, 1, 0o600)
-        pid = start(f"os.dup2({into}, 40)\\nfor _ in range(50): os.write(40, bytes(20000)); os.mkdir('done'); semop({gate}, -1)")
+        pid = start(f"for _ in range(50): {write}; os.mkdir('done'); semop({{gate}}, -1)", lambda: os.dup2(into, 9))
         for _ in range(50):
             while libc.rmdir(b"done"): pass
             say(libc.read(out, ctypes.create_string_buffer(65536), 65536)); semop(gate, 1)
@@ -215,16 +221,15 @@ def test_output_through_a_copied_descriptor_is_there_when_a_file_announces_it(cl
     """)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: spread-copied-input-is-taken")
-def test_a_worker_that_polls_a_copied_descriptor_takes_only_what_it_reads(cluster, folder):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: spread-polled-terminal-is-read")
+def test_a_worker_that_polls_a_terminal_takes_nothing(cluster, folder):
     done = cluster.job(master("""
-        out, into = os.pipe(); os.dup2(out, 0)
-        os.write(into, b"abcdef"); os.close(into)
-        say(wait(start("import select; select.select([os.dup(0)], [], [])")) >> 8, read_all(0))
+        keys, terminal = os.openpty(); os.dup2(terminal, 0); os.write(keys, b"one\\ntwo\\n")
+        say(wait(start("import select; select.select([0], [], [])")) >> 8, os.read(0, 3))
     """))
-    if "abcdef" not in done.stdout and not (done.stdout.startswith("125") and "taken input" in done.stderr):
+    if "one" not in done.stdout and not (done.stdout.startswith("125") and "taken input" in done.stderr):
         pytest.fail("the loss is silent")
-    assert done.stdout == "0 b'abcdef'\n"
+    assert done.stdout == "0 b'one'\n"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: spread-file-lacks-calls")
@@ -235,12 +240,71 @@ def test_a_worker_seeks_through_a_copied_descriptor(cluster, folder):
     """)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: spread-flock-excludes-nobody")
-def test_a_workers_flock_on_its_log_excludes_others(cluster, folder):
+def test_a_worker_reads_and_writes_its_shared_output_at_offsets(cluster, folder):
     agree(cluster, folder, """
-        log = os.open("log", os.O_WRONLY | os.O_CREAT)
-        pid = start_ready("say(libc.flock(2, 2)); ready(); pause()", lambda: os.dup2(log, 2))
-        say(libc.flock(os.open("log", os.O_WRONLY), 2 | 4)); os.kill(pid, SIGKILL); wait(pid)
+        log = os.open("log", os.O_RDWR | os.O_CREAT | os.O_TRUNC); os.write(log, b"0123456789")
+        libc.shmat.restype = ctypes.c_void_p; segment = libc.shmget(0, 3 << 20, 0o600); pages = libc.shmat(segment, None, 0)
+        ctypes.memmove(pages, bytes(range(251)) * 5000, 251 * 5000)
+        say(wait(start(f'''
+        say(os.pwrite(2, b"ab", 3), os.pread(2, 99, 1), os.pread(2, 1, 99), os.pwrite(2, b"", 500), os.fstat(2).st_size)
+        parts = [bytearray(2), bytearray(), bytearray(30)]
+        say(os.pwritev(2, [b"x", b"", b"yz"], 12), os.pwritev(2, [b"!"], 0, os.RWF_APPEND), os.preadv(2, parts, 2), parts)
+        for call in (libc.pread, libc.pwrite):
+            say(call(2, 8, 1, 0), ctypes.get_errno(), call(2, b"?", 1, ctypes.c_long(-1)), ctypes.get_errno())
+        say(libc.pwrite(1, b"?", 1, 0), ctypes.get_errno())
+        libc.shmat.restype = ctypes.c_void_p; pages = libc.shmat({segment}, None, 0)
+        say(libc.pwrite(2, ctypes.c_void_p(pages), 1200000, 20), libc.pread(2, ctypes.c_void_p(pages + 1500000), 1500000, 7))
+        ''', lambda: os.dup2(log, 2))), os.lseek(log, 0, 1))
+        say(ctypes.string_at(pages + 1500000, 1200013) == os.pread(log, 1500000, 7), libc.shmctl(segment, 0, None)); os.system("cksum log")
+    """)
+
+
+LOCKS = {
+    "flock": ("libc.flock({}, 2)", "libc.flock({}, 2 | 4)", "libc.flock({}, 8)"),
+    "lockf": ("libc.lockf({}, 1, 0)", "libc.lockf({}, 2, 0)", "libc.lockf({}, 0, 0)"),
+    "open_file": tuple(f"libc.fcntl({{}}, {command}, bytes([{kind}] + [0] * 31))" for command, kind in ((38, 1), (37, 1), (37, 2))),
+}
+
+
+@pytest.mark.parametrize("take, attempt, drop", LOCKS.values(), ids=LOCKS)
+def test_a_workers_lock_on_its_log_excludes_others(cluster, folder, take, attempt, drop):
+    agree(cluster, folder, f"""
+        ours = os.memfd_create("log"); os.write(ours, b"text"); os.lseek(ours, 0, 0)
+        gate = libc.semget(0, 1, 0o600)
+        {take.format("ours")}
+        pid = start_ready(f'''
+        def turn(): ready(); semop({{gate}}, -1)
+        say({attempt.format(9)}, ctypes.get_errno())
+        signal(SIGALRM, lambda *_: 0); setitimer(ITIMER_REAL, .02, .02); say({take.format(9)}, ctypes.get_errno())
+        siginterrupt(SIGALRM, False); ready(); say({take.format(9)}); setitimer(ITIMER_REAL, 0); turn()
+        {drop.format(9)}; turn()
+        {take.format(9)}; os.close(9); turn()
+        {take.format(8)}; turn()''', lambda: [os.dup2(os.open(f"/dev/fd/{{ours}}", os.O_WRONLY | os.O_APPEND), each) for each in (8, 9)])
+        {drop.format("ours")}
+        for last in (0, 0, 0, 1):
+            sigwait([SIGRTMIN]); say({attempt.format("ours")}); {drop.format("ours")}
+            os.kill(pid, SIGKILL) if last else semop(gate, 1)
+        say(wait(pid), {attempt.format("ours")})
+        pid = start_ready("ready(); {take.format(9)}", lambda: os.dup2(os.open(f"/dev/fd/{{ours}}", os.O_WRONLY | os.O_APPEND), 9))
+        os.kill(pid, SIGSTOP); say(wait(pid, os.WUNTRACED)); os.kill(pid, SIGCONT); os.kill(pid, SIGTERM); say(wait(pid))
+    """)
+
+
+def test_record_locks_have_ranges_and_belong_to_one_process(cluster, folder):
+    agree(cluster, folder, """
+        import fcntl, struct
+        log = os.open("log", os.O_RDWR | os.O_CREAT | os.O_TRUNC); os.write(log, bytes(100))
+        pid = start_ready('''
+        import fcntl, struct
+        def record(kind, start, length): return struct.pack("hhqqq", kind, 0, start, length, 0)
+        for lock in ((1, 10, 10), (0, 15, 10), (2, 12, 1)): fcntl.fcntl(2, fcntl.F_SETLK, record(*lock))
+        say(libc.lockf(2, 2, 3))
+        if not os.fork():
+            say([libc.fcntl(2, fcntl.F_SETLK, record(0, at, 1)) for at in range(8, 28)])
+            os._exit(say(struct.unpack("hhqqq", fcntl.fcntl(2, fcntl.F_GETLK, record(1, 20, 9)))[:4]) or 0)
+        os.wait(); ready(); pause()''', lambda: os.dup2(log, 2))
+        say([at for at in range(110) if libc.fcntl(log, fcntl.F_SETLK, struct.pack("hhqqq", 1, 0, at, 1, 0))])
+        os.kill(pid, SIGKILL); wait(pid)
     """)
 
 

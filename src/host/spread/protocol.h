@@ -171,6 +171,23 @@ struct FileCall {
   KS_FIELDS(number, verb, descriptor, offset, size, flags, is_first, bytes)
 };
 
+// The same for a lock. An Interrupt has the number of the call whose wait it ends, and no answer of its own.
+struct LockCall {
+  enum class Verb : uint8_t { Flock, Set, Get, Release, Interrupt };
+
+  uint64_t number = 0;
+  Verb verb{};
+  int32_t descriptor = -1;
+  uint64_t owner = 0;  // stands for a process; 0 if the lock is the open file's
+  int32_t type = 0;    // these four are as in struct flock
+  int32_t whence = 0;
+  int64_t start = 0;
+  int64_t length = 0;
+  bool waits = false;
+
+  KS_FIELDS(number, verb, descriptor, owner, type, whence, start, length, waits)
+};
+
 struct FileAnswer {
   uint64_t number = 0;
   int64_t result = 0;  // or -errno
@@ -258,6 +275,6 @@ struct Abandoned {
 };
 
 using Message = std::variant<Launch, Started, Refused, Data, Flow, Signal, Kill, Done, Flush, Adopted,
-                             Stopped, Ended, Taken, Abandoned, Sync, Entered, FileCall, FileAnswer>;
+                             Stopped, Ended, Taken, Abandoned, Sync, Entered, FileCall, FileAnswer, LockCall>;
 
 }  // namespace keyspan::spread

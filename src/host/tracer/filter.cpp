@@ -116,8 +116,9 @@ std::vector<sock_filter> filter() {
 
   if (const Guest* guest = own_guest()) {
     if (guest->watches_handlers()) code.prepend({branch(BPF_JEQ, SYS_rt_sigaction, 0, 1), kReport});
-    for (const auto& [call, descriptors] : guest->held_calls()) {
-      if (!descriptors->empty()) code.prepend(call, *descriptors);
+    for (const int call : guest->pipe_calls()) code.prepend({branch(BPF_JEQ, call, 0, 1), kReport});
+    for (const int call : Guest::kOffsetCalls) {
+      if (!guest->regular_files.empty()) code.prepend(call, guest->regular_files);
     }
   }
 

@@ -1,7 +1,6 @@
 #include "tracer/guest.h"
 
 #include <sys/mman.h>
-#include <sys/syscall.h>
 
 #include <algorithm>
 #include <new>
@@ -13,16 +12,18 @@ Guest* the_guest = nullptr;
 
 }  // namespace
 
-std::vector<std::pair<int, const std::set<int>*>> Guest::held_calls() const {
-  return {{SYS_lseek, &seeks}, {SYS_write, &writes}, {SYS_writev, &writes}, {SYS_pwritev2, &writes},
-          {SYS_read, &reads},  {SYS_readv, &reads},  {SYS_preadv2, &reads}};
+std::vector<int> Guest::pipe_calls() const {
+  std::vector<int> calls;
+  if (holds_writes) calls.insert(calls.end(), {SYS_write, SYS_writev, SYS_pwritev2});
+  if (holds_reads) calls.insert(calls.end(), {SYS_read, SYS_readv, SYS_preadv2});
+  return calls;
 }
 
 bool Guest::holds(const programs::SystemCall& call) const {
   if (call.number == SYS_rt_sigaction) return watches_handlers();
-  return std::ranges::any_of(held_calls(), [&](const auto& held) {
-    return held.first == call.number && held.second->contains(static_cast<int>(call.arguments[0]));
-  });
+  return std::ranges::count(pipe_calls(), call.number) != 0 ||
+         (std::ranges::count(kOffsetCalls, call.number) != 0 &&
+          regular_files.contains(static_cast<int>(call.arguments[0])));
 }
 
 Guest& make_guest() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <linux/seccomp.h>
+#include <sys/syscall.h>
 #include <sys/types.h>
 
 #include <atomic>
@@ -28,11 +29,13 @@ struct Guest {
     uint32_t stream;
   };
 
-  // Each call that is held, and on which descriptors.
-  std::vector<std::pair<int, const std::set<int>*>> held_calls() const;
+  // The calls that are held on every descriptor, and those that are held only on `regular_files`.
+  std::vector<int> pipe_calls() const;
+  static constexpr int kOffsetCalls[] = {SYS_lseek,    SYS_pread64, SYS_preadv,  SYS_preadv2,
+                                         SYS_pwrite64, SYS_pwritev, SYS_pwritev2};
 
   // A handler that restarts no call could give a held read or write EINTR, so it makes its process traced.
-  bool watches_handlers() const { return !writes.empty() || !reads.empty(); }
+  bool watches_handlers() const { return holds_writes || holds_reads; }
 
   bool holds(const programs::SystemCall& call) const;
 
@@ -43,7 +46,9 @@ struct Guest {
   Circle session;
 
   // These do not change once the tracer has started.
-  std::set<int> seeks, writes, reads;
+  bool holds_writes = false;
+  bool holds_reads = false;
+  std::set<int> regular_files;  // descriptors
   std::map<File, uint32_t> streams;
 };
 

@@ -28,14 +28,22 @@ std::optional<programs::SystemCall> call_of(pid_t thread) {
   return call;
 }
 
-bool is_read(const programs::SystemCall& call) { return is_among(call, {SYS_read, SYS_readv, SYS_preadv2}); }
+bool is_read(const programs::SystemCall& call) {
+  return is_among(call, {SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2});
+}
 
 bool is_write(const programs::SystemCall& call) {
   return is_among(call, {SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2});
 }
 
+std::optional<int64_t> offset_of(const programs::SystemCall& call) {
+  const bool has_one = is_among(call, {SYS_pread64, SYS_preadv, SYS_pwrite64, SYS_pwritev}) ||
+                       (is_among(call, {SYS_preadv2, SYS_pwritev2}) && call.arguments[3] != -1);
+  return has_one ? std::optional(call.arguments[3]) : std::nullopt;
+}
+
 std::vector<iovec> buffers_of(pid_t thread, const programs::SystemCall& call) {
-  if (!is_among(call, {SYS_read, SYS_write, SYS_pwrite64}))
+  if (!is_among(call, {SYS_read, SYS_pread64, SYS_write, SYS_pwrite64}))
     return read_array<iovec>(thread, call.arguments[1], call.arguments[2]);
   return {{reinterpret_cast<void*>(call.arguments[1]), static_cast<size_t>(call.arguments[2])}};
 }

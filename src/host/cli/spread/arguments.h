@@ -28,7 +28,8 @@ std::vector<Item> read_array(pid_t thread, uint64_t address, uint64_t count) {
 bool is_read(const programs::SystemCall& call);
 bool is_write(const programs::SystemCall& call);
 
-// Of a call of those two kinds.
+// Of a call of those two kinds. The offset is empty if the call uses the file's own.
+std::optional<int64_t> offset_of(const programs::SystemCall& call);
 std::vector<iovec> buffers_of(pid_t thread, const programs::SystemCall& call);
 uint64_t size_of(const std::vector<iovec>& buffers);
 

@@ -113,9 +113,8 @@ Demand::Want Demand::awaited_from(uint32_t stream, const os::Fd& cgroup) const {
     if (is_read(*call) && tracer::identity_of(thread, call->arguments[0]) == pipe)
       return {Flow::Kind::Wanted, std::min<uint64_t>(size_of(buffers_of(thread, *call)), PIPE_BUF)};
     for (const int number : watched_by(thread, call->number, call->arguments[0], call->arguments[1])) {
-      const bool reads_are_held = guest_.streams.contains(pipe) && guest_.reads.contains(number);
       if (tracer::identity_of(thread, number) == pipe)
-        want = {reads_are_held ? Flow::Kind::Watched : Flow::Kind::Wanted, PIPE_BUF};
+        want = {guest_.streams.contains(pipe) ? Flow::Kind::Watched : Flow::Kind::Wanted, PIPE_BUF};
     }
   }
   return want;

@@ -1,19 +1,37 @@
 #include "cli/spread/held_calls.h"
 
+#include <sys/ioctl.h>
 #include <sys/syscall.h>
 
 #include "cli/spread/arguments.h"
+#include "cli/spread/remote_files.h"
 #include "os/packet.h"
+#include "os/proc.h"
 #include "spread/plan.h"
 #include "tracer/filter.h"
 
 namespace keyspan::spread {
 namespace {
 
-constexpr size_t kMostDescriptors = 256;  // for each kind of call, since a filter has 4,096 instructions
+constexpr size_t kMostDescriptors = 128;  // since a filter has 4,096 instructions
 
 // A larger one does not fit in a pipe, so on one machine too it waits for its reader.
 constexpr uint64_t kLargestWrite = 64 << 10;
+
+constexpr uint64_t kLargestPiece = Channel::kLargestMessage / 2;
+
+// Up to kLargestPiece bytes of the buffers, after the first `skipped`.
+std::vector<iovec> piece_of(const std::vector<iovec>& buffers, uint64_t skipped) {
+  std::vector<iovec> piece;
+  for (uint64_t room = std::min(kLargestPiece, size_of(buffers) - skipped); const iovec& buffer : buffers) {
+    const uint64_t start = std::min(skipped, buffer.iov_len);
+    const uint64_t size = std::min(room, buffer.iov_len - start);
+    if (size != 0) piece.push_back({static_cast<char*>(buffer.iov_base) + start, size});
+    skipped -= start;
+    room -= size;
+  }
+  return piece;
+}
 
 }  // namespace
 
@@ -25,10 +43,13 @@ void HeldCalls::watch(tracer::Guest& guest, uint32_t stream, tracer::Guest::File
       (is_pipe_output && Plan::parse(launch_.plan).value_or(Plan{}).fast_pipes))
     return;
   guest.streams[identity] = stream;
-  std::set<int>& numbers = file.is_regular ? guest.seeks : is_pipe_output ? guest.writes : guest.reads;
-  numbers.insert({STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO});
+  if (!file.is_regular) {
+    (is_pipe_output ? guest.holds_writes : guest.holds_reads) = true;
+    return;
+  }
+  guest.regular_files.insert({STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO});
   for (const int number : file.descriptors) {
-    if (numbers.size() < kMostDescriptors) numbers.insert(number);
+    if (guest.regular_files.size() < kMostDescriptors) guest.regular_files.insert(number);
   }
 }
 
@@ -43,7 +64,9 @@ bool HeldCalls::serve(int tracer) {
   const programs::SystemCall call = tracer::call_in(notice);
   const auto thread = static_cast<pid_t>(notice.pid);
   if (file.is_regular) {
-    call.number == SYS_lseek ? seek(notice, file) : answer(notice);
+    serve_regular(notice, file.descriptors.at(0));
+  } else if (offset_of(call)) {
+    answer(notice);
   } else if (file.is_input()) {
     is_read(call) ? read(notice, stream, size_of(buffers_of(thread, call))) : answer(notice);
   } else {
@@ -52,17 +75,57 @@ bool HeldCalls::serve(int tracer) {
   return true;
 }
 
-void HeldCalls::seek(const seccomp_notif& notice, const OpenFile& file) {
+void HeldCalls::serve_regular(const seccomp_notif& notice, int descriptor) {
+  const programs::SystemCall call = tracer::call_in(notice);
   const auto thread = static_cast<pid_t>(notice.pid);
-  const os::Fd theirs = tracer::copy_descriptor(thread, static_cast<int>(notice.data.args[0]));
-  const bool is_inherited = pread(theirs.get(), nullptr, 0, 0) < 0 && errno == ESPIPE;
-  if (!is_inherited) return answer(notice);
+  const std::optional<int64_t> offset = offset_of(call);
+  if ((call.number != SYS_lseek && offset.value_or(-1) < 0) ||
+      (os::flags_of(thread, static_cast<int>(call.arguments[0])) & RemoteFiles::kInheritedMark) == 0)
+    return answer(notice);
+  if (offset) return carry_on({notice, descriptor, *offset, buffers_of(thread, call)});
   origin_.ask(thread,
               {.verb = FileCall::Verb::Seek,
-               .descriptor = file.descriptors.at(0),
-               .offset = static_cast<int64_t>(notice.data.args[1]),
-               .flags = static_cast<int32_t>(notice.data.args[2])},
+               .descriptor = descriptor,
+               .offset = call.arguments[1],
+               .flags = static_cast<int32_t>(call.arguments[2])},
               [=, this](const FileAnswer& got) { answer(notice, got.result); });
+}
+
+// Unlike peek and poke, process_vm_readv and process_vm_writev wait for a segment's pages.
+void HeldCalls::carry_on(const Transfer& transfer) {
+  const programs::SystemCall held = tracer::call_in(transfer.notice);
+  const auto thread = static_cast<pid_t>(transfer.notice.pid);
+  const std::vector<iovec> theirs = piece_of(transfer.buffers, transfer.done);
+  const auto copy = [=, this](auto call, std::string_view bytes) -> int64_t {
+    const iovec ours{const_cast<char*>(bytes.data()), bytes.size()};
+    if (ioctl(listener_.get(), SECCOMP_IOCTL_NOTIF_ID_VALID, &transfer.notice.id) != 0) return -ESRCH;
+    const ssize_t size = call(thread, &ours, 1, theirs.data(), theirs.size(), 0);
+    return size < 0 ? -errno : size;
+  };
+  const auto advance = [=, this](int64_t result) {
+    if (result <= 0) return answer(transfer.notice, transfer.done == 0 ? result : transfer.done);
+    Transfer rest = transfer;
+    rest.done += result;
+    const bool goes_on =
+        std::cmp_equal(result, size_of(theirs)) && std::cmp_less(rest.done, size_of(rest.buffers));
+    goes_on ? carry_on(rest) : answer(rest.notice, rest.done);
+  };
+  FileCall call{.verb = FileCall::Verb::Read,
+                .descriptor = transfer.descriptor,
+                .offset = transfer.offset + transfer.done,
+                .size = size_of(theirs)};
+  if (is_read(held)) {
+    return void(origin_.ask(thread, std::move(call), [=](const FileAnswer& got) {
+      advance(got.result <= 0 ? got.result : copy(process_vm_writev, got.bytes));
+    }));
+  }
+  call.verb = FileCall::Verb::Write;
+  if (held.number == SYS_pwritev2 && (held.arguments[5] & RWF_APPEND) != 0) call.flags = O_APPEND;
+  call.bytes.resize(call.size);
+  const int64_t size = copy(process_vm_readv, call.bytes);
+  if (size < 0) return advance(size);
+  call.bytes.resize(call.size = size);
+  origin_.ask(thread, std::move(call), [=](const FileAnswer& got) { advance(got.result); });
 }
 
 // One that must wait for its reader does so in the local pipe, where signals can end the wait.

@@ -10,7 +10,8 @@
 namespace keyspan::spread {
 
 // Serves the calls on forwarded files that the guest's filter holds, and that its tracer passes on. A filter
-// sees only a descriptor's number, so it holds those at the inherited numbers and the three standard ones.
+// sees only a descriptor's number. So for a pipe it holds the reads or writes of every descriptor. Calls that
+// name an offset fail by themselves, and are held only at the inherited numbers and the three standard ones.
 class HeldCalls {
  public:
   HeldCalls(const Launch& launch, OriginCalls& origin, Streams& streams, Demand& demand)
@@ -23,7 +24,17 @@ class HeldCalls {
   bool serve(int tracer);
 
  private:
-  void seek(const seccomp_notif& notice, const OpenFile& file);
+  // A read or write at an offset, which is made a piece at a time.
+  struct Transfer {
+    seccomp_notif notice;
+    int descriptor = -1;
+    int64_t offset = 0;
+    std::vector<iovec> buffers;
+    int64_t done = 0;
+  };
+
+  void serve_regular(const seccomp_notif& notice, int descriptor);
+  void carry_on(const Transfer& transfer);
   void write(const seccomp_notif& notice, uint32_t stream, const std::vector<iovec>& buffers);
   void read(const seccomp_notif& notice, uint32_t stream, uint64_t size);
 

@@ -23,11 +23,10 @@ shim::SignalSet pending_signals(pid_t thread) {
 
 }  // namespace
 
-void OriginCalls::ask(pid_t thread, FileCall call, Done done) {
+uint64_t OriginCalls::add(pid_t thread, Done done) {
   if (open_.empty()) next_look_ = Clock::now() + kLookInterval;
-  call.number = ++last_number_;
-  open_[call.number] = {thread, std::move(done)};
-  channel_.send(std::move(call));
+  open_[++last_number_] = {thread, std::move(done)};
+  return last_number_;
 }
 
 void OriginCalls::on_answer(const FileAnswer& answer) {
@@ -41,6 +40,7 @@ int OriginCalls::look(bool at_once) {
     const auto& [number, call] = *next++;
     const shim::SignalSet pending = pending_signals(call.thread);
     if ((pending & shim::signal_bit(SIGKILL)) != 0) {
+      interrupt(number);
       on_answer({number, -EINTR});
     } else if ((pending & shim::signal_bit(SIGSTOP)) != 0) {  // the kernel may have woken only this thread
       for (const pid_t sibling : os::threads_of(call.thread)) syscall(SYS_tkill, sibling, SIGSTOP);

@@ -8,16 +8,25 @@
 
 namespace keyspan::spread {
 
-// The runner's open FileCalls. A thread of the worker's waits for each, in a sleep that it cannot leave by
-// itself, and a stopped stand-in or a cut can make that long.
+// The runner's open FileCalls and LockCalls. A thread of the worker's waits for each, in a sleep that it
+// cannot leave by itself, and a stopped stand-in or a cut can make that long.
 class OriginCalls {
  public:
   using Done = std::function<void(const FileAnswer&)>;
 
   explicit OriginCalls(Channel& channel) : channel_(channel) {}
 
-  // `thread` is 0 if none waits.
-  void ask(pid_t thread, FileCall call, Done done);
+  // `thread` is 0 if none waits. Returns the call's number.
+  template <class Call = FileCall>
+  uint64_t ask(pid_t thread, Call call, Done done) {
+    call.number = add(thread, std::move(done));
+    channel_.send(std::move(call));
+    return last_number_;
+  }
+
+  // Has a wait for a lock answered soon.
+  void interrupt(uint64_t number) { channel_.send(LockCall{number, LockCall::Verb::Interrupt}); }
+
   void on_answer(const FileAnswer& answer);
 
   // Lets killed threads go, and stops the siblings of those that are to stop. Unless `at_once`, it does so
@@ -31,6 +40,8 @@ class OriginCalls {
     pid_t thread = 0;
     Done done;
   };
+
+  uint64_t add(pid_t thread, Done done);
 
   Channel& channel_;
   std::map<uint64_t, Open> open_;

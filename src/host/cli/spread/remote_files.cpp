@@ -1,6 +1,9 @@
 #include "cli/spread/remote_files.h"
 
 #include <fcntl.h>
+#include <poll.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
@@ -32,11 +35,33 @@ FileCall call_on(uint64_t handle, Verb verb, uint64_t offset = 0, uint64_t size 
           .size = size};
 }
 
+// The thread has made a request, so it is asleep or about to be.
+programs::SystemCall call_behind_request(pid_t thread) {
+  std::optional<programs::SystemCall> call;
+  while (!(call = call_of(thread))) std::this_thread::sleep_for(1us);
+  return *call;
+}
+
 // 0 for a call such as sendfile, which Linux does not keep whole either.
 uint64_t size_of_write(pid_t thread) {
-  std::optional<programs::SystemCall> call;
-  while (!(call = call_of(thread))) std::this_thread::sleep_for(1us);  // it is about to sleep
-  return is_write(*call) ? size_of(buffers_of(thread, *call)) : 0;
+  const programs::SystemCall call = call_behind_request(thread);
+  return is_write(call) ? size_of(buffers_of(thread, call)) : 0;
+}
+
+// The request does not say whose lock it is, and its range may count from a stream's offset, which is 0.
+bool read_record_lock(pid_t thread, uint64_t process, LockCall& call) {
+  const programs::SystemCall made = call_behind_request(thread);
+  const auto command = static_cast<int>(made.arguments[1]);
+  if (command != F_OFD_GETLK && command != F_OFD_SETLK && command != F_OFD_SETLKW) call.owner = process;
+  struct flock lock{};
+  if (!tracer::peek(thread, made.arguments[2], &lock, sizeof lock)) return false;
+  std::tie(call.whence, call.start, call.length) = std::tie(lock.l_whence, lock.l_start, lock.l_len);
+  return true;
+}
+
+fuse_lk_out as_answer(const struct flock& lock) {
+  const uint64_t start = lock.l_start;
+  return {{start, lock.l_len == 0 ? INT64_MAX : start + lock.l_len - 1, static_cast<uint32_t>(lock.l_type)}};
 }
 
 }  // namespace
@@ -52,7 +77,12 @@ tracer::Guest::File RemoteFiles::identity_of(uint32_t stream) const {
   return {tracer::identity_of(getpid(), folder()).first, kFirstFile + stream};
 }
 
+void RemoteFiles::catch_up() {
+  for (pollfd requests{device(), POLLIN}; poll(&requests, 1, 0) > 0; requests.fd = device()) serve();
+}
+
 void RemoteFiles::serve() {
+  if (close_may_unlock_) eventfd_write(kReadOutput, 1);
   const ssize_t size = read(device(), buffer_.get(), kBufferSize);
   if (size < 0 && errno != EAGAIN) disconnect();
   if (size < 0) return;
@@ -61,17 +91,20 @@ void RemoteFiles::serve() {
   const std::span body = request.subspan(sizeof header);
   switch (header.opcode) {
     case FUSE_INIT:
-      return answer(header.unique,
-                    fuse_init_out{.major = FUSE_KERNEL_VERSION,
-                                  .minor = fuse::kMinorVersion,
-                                  .flags = FUSE_ATOMIC_O_TRUNC | FUSE_MAX_PAGES | FUSE_POSIX_LOCKS,
-                                  .max_write = kLargestPiece,
-                                  .max_pages = kPagesInPiece});
+      return answer(header.unique, fuse_init_out{.major = FUSE_KERNEL_VERSION,
+                                                 .minor = fuse::kMinorVersion,
+                                                 .flags = FUSE_ATOMIC_O_TRUNC | FUSE_MAX_PAGES |
+                                                          FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS,
+                                                 .max_write = kLargestPiece,
+                                                 .max_pages = kPagesInPiece});
     case FUSE_LOOKUP:
       return look_up(header.unique, reinterpret_cast<const char*>(body.data()));
     case FUSE_STATFS:
       return answer(header.unique, fuse_statfs_out{{.bsize = PIPE_BUF}});
-    case FUSE_INTERRUPT:  // as on a disk, a signal waits for the call
+    case FUSE_INTERRUPT:  // as on a disk, a signal waits for any other call
+      if (const auto call = lock_calls_.extract(parse<fuse_interrupt_in>(body).unique))
+        origin_.interrupt(call.mapped());
+      return;
     case FUSE_FORGET:
     case FUSE_BATCH_FORGET:
       return;
@@ -118,10 +151,19 @@ void RemoteFiles::serve_file(const fuse_in_header& header, std::span<const std::
       return ask(header, call_on(change.fh, Verb::Truncate, 0, change.size),
                  [=, this](const FileAnswer&) { describe(header); });
     }
-    case FUSE_GETLK:  // one that the kernel kept here would exclude nobody
+    case FUSE_GETLK:
     case FUSE_SETLK:
     case FUSE_SETLKW:
-      return send(header.unique, ENOLCK);
+      return lock(header, parse<fuse_lk_in>(body));
+    case FUSE_FLUSH: {
+      const auto closed = parse<fuse_flush_in>(body);
+      if (lockers_.erase({header.nodeid, closed.lock_owner}) == 0) return send(header.unique, 0);
+      const LockCall release{.verb = LockCall::Verb::Release,
+                             .descriptor = static_cast<int32_t>(closed.fh),
+                             .owner = closed.lock_owner};
+      return void(origin_.ask(static_cast<pid_t>(header.pid), release,
+                              [=, this](const FileAnswer&) { send(header.unique, 0); }));
+    }
     case FUSE_IOCTL:
       return send(header.unique, ENOTTY);
     default:
@@ -132,7 +174,7 @@ void RemoteFiles::serve_file(const fuse_in_header& header, std::span<const std::
 void RemoteFiles::open(const fuse_in_header& header, int flags) {
   const auto opened = [=, this](uint64_t handle, uint32_t kind) {
     descriptors_[header.nodeid].push_back(static_cast<int>(handle));
-    answer(header.unique, fuse_open_out{.fh = handle, .open_flags = FOPEN_DIRECT_IO | FOPEN_NOFLUSH | kind});
+    answer(header.unique, fuse_open_out{.fh = handle, .open_flags = FOPEN_DIRECT_IO | kind});
   };
   if (!descriptors_.contains(header.nodeid))
     return opened(launch_.files.at(header.nodeid - kFirstFile).descriptors.at(0) | kInherited, FOPEN_STREAM);
@@ -159,6 +201,30 @@ void RemoteFiles::write(const fuse_in_header& header, std::span<const std::byte>
     if (got.result == -EFBIG && launch_.rights.limits[RLIMIT_FSIZE].first != RLIM_INFINITY)
       syscall(SYS_tkill, thread, SIGXFSZ);
     send(header.unique, static_cast<int>(-got.result));
+  });
+}
+
+void RemoteFiles::lock(const fuse_in_header& header, const fuse_lk_in& wanted) {
+  using enum LockCall::Verb;
+  const auto thread = static_cast<pid_t>(header.pid);
+  const bool is_flock = (wanted.lk_flags & FUSE_LK_FLOCK) != 0;
+  LockCall call{.verb = is_flock                      ? Flock
+                        : header.opcode == FUSE_GETLK ? Get
+                                                      : Set,
+                .descriptor = static_cast<int32_t>(wanted.fh),
+                .type = static_cast<int32_t>(wanted.lk.type),
+                .waits = header.opcode == FUSE_SETLKW};
+  if (!is_flock && !read_record_lock(thread, wanted.owner, call)) return send(header.unique, ENOLCK);
+  // A close does not wait for FUSE_RELEASE, so the worker's next announcement has to.
+  if (epoll_event readable{EPOLLIN}; call.owner == 0 && !std::exchange(close_may_unlock_, true))
+    epoll_ctl(kUnreadOutput, EPOLL_CTL_ADD, device(), &readable);
+  lockers_.emplace(header.nodeid, call.owner);
+  lock_calls_[header.unique] = origin_.ask(thread, call, [=, this](const FileAnswer& got) {
+    lock_calls_.erase(header.unique);
+    lockers_.emplace(header.nodeid, call.owner);  // another thread may have closed a copy meanwhile
+    if (got.result < 0 || call.verb != Get) return send(header.unique, static_cast<int>(-got.result));
+    if (got.bytes.size() != sizeof(struct flock)) return send(header.unique, EIO);
+    answer(header.unique, as_answer(parse<struct flock>(std::as_bytes(std::span(got.bytes)))));
   });
 }
 

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <fcntl.h>
 #include <linux/fuse.h>
 
+#include <set>
 #include <span>
 
 #include "cli/spread/origin_calls.h"
@@ -14,9 +16,13 @@ namespace keyspan::spread {
 // nothing: a call returns once the stand-in has made it on the real file.
 //
 // The kernel tells a FUSE server of no seek. So an inherited file is a stream, whose offset is the real
-// file's, and HeldCalls serves lseek. One that is opened again, as /dev/stdout, has its own offset as usual.
+// file's, and HeldCalls serves the calls that name an offset. One that is opened again, as /dev/stdout, has
+// its own offset as usual.
 class RemoteFiles {
  public:
+  // Among the inherited file's flags. No file that is opened through /proc can have it.
+  static constexpr int kInheritedMark = O_NOFOLLOW;
+
   RemoteFiles(const Launch& launch, OriginCalls& origin);
 
   // For the worker, whose first open of each gives the inherited file.
@@ -28,6 +34,9 @@ class RemoteFiles {
   // Call serve() when it is readable.
   int device() const { return device_.get(); }
   void serve();
+
+  // Serves every request that has been made.
+  void catch_up();
 
   // Fails every call, from now on.
   void disconnect() { device_ = {}; }
@@ -44,6 +53,7 @@ class RemoteFiles {
   void serve_file(const fuse_in_header& header, std::span<const std::byte> body);
   void open(const fuse_in_header& header, int flags);
   void write(const fuse_in_header& header, std::span<const std::byte> body);
+  void lock(const fuse_in_header& header, const fuse_lk_in& wanted);
   void describe(const fuse_in_header& header);
   int any_descriptor(uint64_t node) const;
 
@@ -63,6 +73,9 @@ class RemoteFiles {
   std::unique_ptr<std::byte[]> buffer_;
   std::map<uint64_t, std::vector<int>> descriptors_;  // the stand-in's that are open, by node
   std::map<uint64_t, OpenWrite> writes_;
+  std::map<uint64_t, uint64_t> lock_calls_;          // their numbers, by request
+  std::set<std::pair<uint64_t, uint64_t>> lockers_;  // nodes, and processes that may have record locks there
+  bool close_may_unlock_ = false;
 };
 
 }  // namespace keyspan::spread

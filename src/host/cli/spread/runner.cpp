@@ -247,6 +247,7 @@ void Runner::serve() {
     while (std::optional<Message> message = channel_.receive()) on_message(*message);
     if (report_) continue;
     if (sync_due_) {
+      if (files_) files_->catch_up();
       streams_.catch_up();
       channel_.send(*std::exchange(sync_due_, std::nullopt));
     }
@@ -267,7 +268,10 @@ bool Runner::read_report() {
   std::string why(PATH_MAX, '\0');
   why.resize(std::max<ssize_t>(read(report_.get(), why.data(), why.size()), 0));
   report_ = {};
-  if (!why.empty()) waitpid(worker_, nullptr, 0);  // its pid is about to be used on the origin
+  if (!why.empty()) {
+    if (files_) files_->disconnect();
+    waitpid(worker_, nullptr, 0);  // its pid is about to be used on the origin
+  }
   channel_.send(why.empty() ? Message(Started{}) : Refused{why});
   return why.empty();
 }

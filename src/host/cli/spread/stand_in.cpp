@@ -17,6 +17,7 @@
 #include "abi/entry_protocol.h"
 #include "cli/spread/parts.h"
 #include "cli/spread/real_files.h"
+#include "cli/spread/real_locks.h"
 #include "cli/spread/streams.h"
 #include "os/pidfd.h"
 #include "os/standard_error.h"
@@ -139,6 +140,7 @@ class StandIn {
   Channel channel_{socket_.get()};
   Streams streams_{channel_};
   RealFiles files_;
+  RealLocks locks_{channel_};
   std::optional<Witness> witness_;
   os::Fd parent_;
   os::Fd standard_error_;  // for a message after the worker has closed its own
@@ -161,7 +163,7 @@ std::string StandIn::run() {
                                    {started_ ? signals_.get() : -1, POLLIN},
                                    {started_ ? parent_.get() : -1, POLLIN}}};
     if (channel_.is_broken()) watched[0].fd = -1;
-    streams_.wait(watched, started_ && flushes_due_ > 0 ? 0 : -1);
+    streams_.wait(watched, started_ && flushes_due_ > 0 ? 0 : locks_.retry());
     while (std::optional<Message> message = channel_.receive()) {
       if (const auto* refusal = std::get_if<Refused>(&*message)) return refusal->why;
       on_message(*message);
@@ -209,6 +211,7 @@ void StandIn::on_message(Message& message) {
     if (!started_ && call->verb == FileCall::Verb::Close) call->verb = FileCall::Verb::Echo;
     channel_.send(files_.serve(*call));
   }
+  if (const auto* lock = std::get_if<LockCall>(&message)) locks_.serve(*lock);
   if (const auto* kill = std::get_if<Kill>(&message)) channel_.send(Done{send_for_worker(*kill)});
   if (const auto* stop = std::get_if<Stopped>(&message))
     stop_due_ = stop->continues == continues_ ? stop->signal : 0;

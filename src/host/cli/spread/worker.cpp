@@ -87,7 +87,8 @@ os::Fd open_file(const OpenFile& file, uint32_t stream, os::Fd pipe, int remote_
   if (file.way == Way::Reopen)
     throw std::runtime_error(fmt::format("the open file {:?} is not shared", file.path));
   if (file.is_regular) {
-    const int flags = (file.flags & (O_ACCMODE | O_APPEND | O_NONBLOCK | O_SYNC)) | O_CLOEXEC;
+    const int flags =
+        (file.flags & (O_ACCMODE | O_APPEND | O_NONBLOCK | O_SYNC)) | O_CLOEXEC | RemoteFiles::kInheritedMark;
     const long opened = shim::marked(SYS_openat, remote_files, RemoteFiles::name_of(stream).c_str(), flags);
     return os::Fd(os::must(shim::to_libc(opened), "cannot open a forwarded file"));
   }
