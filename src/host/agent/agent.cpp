@@ -98,7 +98,7 @@ bool Agent::poll() {
   memory_watch_.poll(now);
   debris_.free_a_piece();
   const bool worked = node_.poll();
-  loop_.poll_until(node_.eager_until());
+  loop_.poll_until(std::max(node_.eager_until(), spreader_ ? spreader_->eager_until() : Time()));
   return transport_.flush() || worked;
 }
 

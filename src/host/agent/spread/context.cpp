@@ -9,7 +9,8 @@
 namespace keyspan::agent {
 
 uint64_t SpreadContext::post(const Origin& to, bool is_from_origin, uint64_t worker,
-                             const spread::Message& message) const {
+                             const spread::Message& message) {
+  eagerness.note(message, loop.turn_time());
   const WorkerMessage whole{self.incarnation, to.incarnation, is_from_origin, worker,
                             spread::to_bytes(message)};
   if (node.map().find(to.node) != nullptr) send_peer_message(node, to.node, Subject::Spread, encode(whole));

@@ -5,6 +5,7 @@
 #include "os/foreign.h"
 #include "programs/server.h"
 #include "spread/channel.h"
+#include "spread/eagerness.h"
 #include "warden/warden.h"
 
 namespace keyspan::agent {
@@ -35,12 +36,13 @@ struct SpreadContext {
   Origin self;
 
   // Returns the message's cost.
-  uint64_t post(const Origin& to, bool is_from_origin, uint64_t worker, const spread::Message& message) const;
+  uint64_t post(const Origin& to, bool is_from_origin, uint64_t worker, const spread::Message& message);
 
   // From now on, the node's shims look out for stand-ins and guests.
   void show_to_shims();
 
   bool shown = false;
+  spread::Eagerness eagerness;
 };
 
 // A channel on the event loop. Its handler is called until receive() has nothing more.

@@ -22,6 +22,7 @@ void Spreader::on_peer_message(NodeId from, const Bytes& peer_message) {
   const Origin sender{whole->sender, from};
   const ClusterMap& map = context_.node.map();
   if (map.knows(sender) && map.standing(sender) == Standing::Expelled) return;
+  context_.eagerness.note(*message, context_.loop.turn_time());
   if (whole->is_from_origin) return guests_.on_message(sender, *whole, *message);
   stand_ins_.on_message(sender, whole->worker, *message);
 }

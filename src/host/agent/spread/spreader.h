@@ -28,6 +28,7 @@ class Spreader final : os::Task {
   // This node's answer to the question "load".
   Broadcast::Json load(NodeId asker) const;
 
+  Time eager_until() const { return context_.eagerness.until(); }
   bool is_stand_in(int32_t pid) const { return stand_ins_.contains(pid); }
   const Guests& guests() const { return guests_; }
 

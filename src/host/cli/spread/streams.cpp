@@ -69,6 +69,7 @@ bool Streams::send_output(uint32_t stream, std::string_view bytes) {
 void Streams::add_sink(uint32_t stream, os::Fd file) { sinks_[stream] = {std::move(file)}; }
 
 void Streams::on_message(Message& message) {
+  eagerness_.note(message, clock_.now());
   if (auto* data = std::get_if<Data>(&message); data != nullptr && sinks_.contains(data->stream)) {
     Sink& sink = sinks_[data->stream];
     sink.unwritten += cost_of(data->bytes.size());
@@ -111,7 +112,7 @@ void Streams::wait(std::span<pollfd> others, int timeout_ms) {
     watched.push_back({sink.file.get(), static_cast<short>(sink.pieces.empty() ? 0 : POLLOUT)});
     streams.push_back(stream);
   }
-  poll(watched.data(), watched.size(), timeout_ms);
+  poll_eagerly(watched, timeout_ms);
   std::copy_n(watched.begin(), others.size(), others.begin());
   for (size_t i = others.size(); i < watched.size(); ++i) {
     if (watched[i].revents == 0) continue;
@@ -123,6 +124,14 @@ void Streams::wait(std::span<pollfd> others, int timeout_ms) {
     }
   }
   channel_.flush();
+}
+
+void Streams::poll_eagerly(std::span<pollfd> watched, int timeout_ms) {
+  for (Time now = clock_.now(); timeout_ms != 0 && now < eagerness_.until() && spare_cores_.any(now); now = clock_.now()) {
+    if (poll(watched.data(), watched.size(), 0) != 0) return;
+    spare_cores_.give_way();
+  }
+  poll(watched.data(), watched.size(), timeout_ms);
 }
 
 void Streams::read_last_pieces() {

@@ -7,8 +7,11 @@
 #include <map>
 #include <span>
 
+#include "os/event_loop.h"
 #include "os/fd.h"
+#include "os/spare_cores.h"
 #include "spread/channel.h"
+#include "spread/eagerness.h"
 
 namespace keyspan::spread {
 
@@ -67,6 +70,7 @@ class Streams {
     int64_t unwritten = 0;
   };
 
+  void poll_eagerly(std::span<pollfd> watched, int timeout_ms);
   void read_piece(uint32_t stream);
   void write_pieces(uint32_t stream);
   void break_sink(uint32_t stream);
@@ -76,6 +80,9 @@ class Streams {
   std::map<uint32_t, Source> sources_;
   std::map<uint32_t, Sink> sinks_;
   bool has_spoiled_input_ = false;
+  os::SystemClock clock_;
+  Eagerness eagerness_;
+  os::SpareCores spare_cores_{clock_};
 };
 
 }  // namespace keyspan::spread
