@@ -3,6 +3,8 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include <climits>
+
 #include "base/codec.h"
 #include "os/foreign.h"
 
@@ -12,14 +14,18 @@ Bytes to_bytes(const Message& message) { return encode(message); }
 std::optional<Message> from_bytes(const Bytes& bytes) { return decode<Message>(bytes); }
 
 void Channel::send(const Message& message) {
+  queue(message);
+  flush();
+}
+
+void Channel::queue(const Message& message) {
   const Bytes body = to_bytes(message);
   const uint32_t size = body.size();
-  const bool was_idle = out_.empty();
+  const bool was_short = out_.size() <= 2 * size_t{PIPE_BUF};
   out_.Append(copy_bytes(&size, sizeof size));
   out_.Append(body);
-  if (was_idle) out_.Flatten();
+  if (was_short) out_.Flatten();
   if (out_.size() > kLargestBacklog) shutdown(socket_, SHUT_RDWR);
-  flush();
 }
 
 // After a failure, what the other end has sent can still be received.

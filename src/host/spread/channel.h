@@ -19,6 +19,7 @@ class Channel {
   explicit Channel(int socket) : socket_(socket) {}
 
   void send(const Message& message);
+  void queue(const Message& message);  // it goes with the next send or flush
   void flush();
   void drain();
   bool has_backlog() const { return !out_.empty(); }

@@ -13,6 +13,7 @@ namespace {
 
 constexpr int64_t kWindow = 96 << 10;
 constexpr int64_t kWindowToCatchUp = 160 << 10;  // a sink takes two windows
+constexpr uint32_t kReportedAtATime = 16 << 10;
 
 // Of the window. Tiny pieces must not pile up without limit.
 uint32_t cost_of(size_t bytes) { return bytes + 64; }
@@ -61,7 +62,7 @@ bool Streams::send_output(uint32_t stream, std::string_view bytes) {
   for (size_t sent = 0; sent < bytes.size(); sent += PIPE_BUF) {
     const std::string_view piece = bytes.substr(sent, PIPE_BUF);
     sources_[stream].in_flight += cost_of(piece.size());
-    channel_.send(Data{stream, std::string(piece)});
+    channel_.queue(Data{stream, std::string(piece)});
   }
   return true;
 }
@@ -127,7 +128,8 @@ void Streams::wait(std::span<pollfd> others, int timeout_ms) {
 }
 
 void Streams::poll_eagerly(std::span<pollfd> watched, int timeout_ms) {
-  for (Time now = clock_.now(); timeout_ms != 0 && now < eagerness_.until() && spare_cores_.any(now); now = clock_.now()) {
+  for (Time now = clock_.now(); timeout_ms != 0 && now < eagerness_.until() && spare_cores_.any(now);
+       now = clock_.now()) {
     if (poll(watched.data(), watched.size(), 0) != 0) return;
     spare_cores_.give_way();
   }
@@ -186,7 +188,9 @@ void Streams::write_pieces(uint32_t stream) {
     sink.pieces.pop_front();
   }
   sink.unwritten -= freed;
-  if (freed != 0) channel_.send(Flow{stream, Flow::Kind::Written, freed});
+  sink.unreported += freed;
+  if (sink.unreported >= kReportedAtATime)
+    channel_.queue(Flow{stream, Flow::Kind::Written, std::exchange(sink.unreported, 0)});
 }
 
 void Streams::break_sink(uint32_t stream) {

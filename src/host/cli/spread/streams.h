@@ -68,6 +68,7 @@ class Streams {
     os::Fd file;
     std::deque<std::string> pieces;
     int64_t unwritten = 0;
+    uint32_t unreported = 0;  // of what has been written
   };
 
   void poll_eagerly(std::span<pollfd> watched, int timeout_ms);
