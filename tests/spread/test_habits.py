@@ -249,6 +249,21 @@ def test_a_habit_works_as_on_one_machine(cluster, folder, habit):
     assert places(folder) == ["away"] * count
 
 
+def test_a_worker_that_is_killed_as_it_is_diverted_says_nothing(cluster, folder):
+    """pidfd_send_signal goes straight to the kernel, so it can fall between two of the tracer's steps."""
+    done = cluster.job(master("""
+        os.mkdir("other"); os.symlink("/bin/sleep", "other/worker")
+        def look(name):
+            with open(f"/proc/{pid}/{name}", "rb", 0) as file: return file.read()
+        for pause in range(100):
+            pid = os.posix_spawn("other/worker", ["sleep", "600"], os.environ); handle = os.pidfd_open(pid)
+            while not look("syscall").startswith(b"158 ") and b"STAND_IN" not in look("environ"): pass
+            for _ in range(100 * pause): pass
+            pidfd_send_signal(handle, SIGKILL); os.close(handle); say(wait(pid))
+    """))
+    assert (done.stdout, done.stderr) == ("9\n" * 100, "")
+
+
 def test_workers_may_have_their_own_offsets(cluster, folder):
     (folder / "data").write_text("0123456789")
     done = cluster.job(master("""

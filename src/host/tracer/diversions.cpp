@@ -83,6 +83,7 @@ bool Diversions::begin(const seccomp_notif& notice) {
   Diversion diversion{
       .arguments = stat.number(Stat::StackStart) + sizeof(long), .plan = *text, .program = program};
   if (const char* obstacle = seize(notice, diversion)) {
+    if (ioctl(listener_, SECCOMP_IOCTL_NOTIF_ID_VALID, &notice.id) != 0) return false;  // it has been killed
     os::tell(os::Fd(os::open_pidfd(process)).get(),
              fmt::format("{:?} {}{}", diversion.program, spread::kStays, obstacle), os::IfFull::Drop);
     return false;
@@ -172,7 +173,7 @@ bool Diversions::on_status(pid_t thread, int status) {
     again = diversion.saved.value_or(again);
     again.rip -= kCallSize;
     again.rax = SYS_arch_prctl;
-    ptrace(PTRACE_SETREGS, thread, 0, &again);
+    if (ptrace(PTRACE_SETREGS, thread, 0, &again) != 0) return true;  // it has been killed
     os::tell(os::Fd(os::open_pidfd(thread)).get(),
              fmt::format("{:?} {}it cannot run keyspan-spread", diversion.program, spread::kStays),
              os::IfFull::Drop);
