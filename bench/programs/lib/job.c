@@ -16,7 +16,8 @@
 
 #include "team.h"
 
-struct job job = {.nodes = 1, .ranks_per_node = 6, .size = 1};
+/* gfortran aligns its view of this to 32 bytes. */
+_Alignas(32) struct job job = {.nodes = 1, .ranks_per_node = 6, .size = 1};
 
 static const char USAGE[] =
     "options: --node I --nodes N --ranks-per-node K --seed S --size X --length X --deal blocks|turn\n"
