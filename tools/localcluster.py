@@ -30,6 +30,11 @@ Word = str | int | float | Path
 class CommandFailed(RuntimeError):
     """A program ended with a bad status. The message holds what it wrote to standard error."""
 
+    @property
+    def reason(self) -> str:
+        """The message without its line that names the command."""
+        return str(self).split("\n", 1)[-1]
+
 
 def run_checked(
     command: Sequence[Word], *, check: bool = True, timeout: float = 120, **options: Any

@@ -26,4 +26,6 @@ target_compile_options(counters PRIVATE -g -fno-sanitize=all)
 target_link_options(counters PRIVATE -fno-sanitize=all)
 set_target_properties(counters PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${home}/bin)
 
+add_library(masked_userfaultfd MODULE masked_userfaultfd.c)
+
 keyspan_pytests(cli CORES 2 LONG leaving warden membership late_stops)

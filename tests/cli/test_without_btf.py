@@ -14,7 +14,7 @@ def without_btf(*command):
 
 def test_the_doctor_says_so():
     done = without_btf(BIN / "keyspan", "doctor")
-    assert done.returncode == 1 and "CONFIG_DEBUG_INFO_BTF" in done.stdout
+    assert done.returncode == 1 and "CONFIG_DEBUG_INFO_BTF" in done.stdout and done.stderr == ""
 
 
 def test_no_cluster_starts(tmp_path):

@@ -1,23 +1,28 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/capability.h>
-#include <linux/userfaultfd.h>
 #include <sched.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/utsname.h>
 #include <sys/wait.h>
 
 #include <cstring>
 #include <fstream>
 
 #include "fuse/mount.h"
+#include "os/userfault_features.h"
 #include "warden/cgroups.h"
 #include "warden/exit_gate.h"
 #include "warden/warden.h"
 
 namespace keyspan::warden {
 namespace {
+
+constexpr char kOtherKernel[] =
+    "boot Linux 6.8 or later, such as Debian 12's linux-image-6.12-amd64, Ubuntu 22.04's "
+    "linux-generic-hwe-22.04, or on EL9 UEK 8 or ELRepo's kernel-ml";
 
 void require(bool condition, std::string_view otherwise) {
   if (!condition) throw std::runtime_error(std::string(otherwise));
@@ -36,14 +41,6 @@ void check_privileges() {
     require((held[0].effective & CAP_TO_MASK(capability)) != 0,
             fmt::format("a node needs CAP_{}; grant it, or run outside the container", name));
   }
-}
-
-// Unique mount ids are the newest feature in use.
-void check_kernel() {
-  constexpr unsigned kUniqueMountId = 0x4000;  // STATX_MNT_ID_UNIQUE
-  struct statx root{};
-  require(statx(AT_FDCWD, "/", 0, kUniqueMountId, &root) == 0 && (root.stx_mask & kUniqueMountId) != 0,
-          "statx gives no unique mount ids; use Linux 6.8 or later (on Debian 12, from bookworm-backports)");
 }
 
 void check_namespaces() {
@@ -88,9 +85,15 @@ void check_userfaultfd() {
           "/dev/userfaultfd cannot be opened, so pages cannot be guarded; use a kernel with "
           "CONFIG_USERFAULTFD, as root");
   const os::Fd faults(ioctl(device.get(), USERFAULTFD_IOC_NEW, O_CLOEXEC));
-  uffdio_api api{.api = UFFD_API, .features = UFFD_FEATURE_MINOR_SHMEM | UFFD_FEATURE_WP_HUGETLBFS_SHMEM};
-  require(ioctl(faults.get(), UFFDIO_API, &api) == 0,
-          "userfaultfd cannot write-protect shared memory; use a kernel with CONFIG_PTE_MARKER_UFFD_WP");
+  // A request for a missing feature need not fail: EL9 only leaves its bit out of the answer.
+  uffdio_api api{.api = UFFD_API};
+  os::must(ioctl(faults.get(), UFFDIO_API, &api), "cannot ask userfaultfd for its features");
+  const uint64_t missing = os::kUserfaultFeatures & ~api.features;
+  require((missing & UFFD_FEATURE_WP_HUGETLBFS_SHMEM) == 0,
+          fmt::format("this kernel cannot write-protect shared memory (CONFIG_PTE_MARKER_UFFD_WP is off); {}",
+                      kOtherKernel));
+  require(missing == 0,
+          fmt::format("this kernel's userfaultfd lacks the features {:#x}; {}", missing, kOtherKernel));
 }
 
 void check_cgroups() {
@@ -106,11 +109,9 @@ void check_shim() {
 }
 
 constexpr Requirement kRequirements[] = {
-    {"privileges", check_privileges}, {"kernel", check_kernel},
-    {"namespaces", check_namespaces}, {"pids", check_pid_limit},
-    {"seccomp", check_seccomp},       {"userfaultfd", check_userfaultfd},
-    {"cgroups", check_cgroups},       {"fuse", fuse::check_kernel},
-    {"exits", check_accounting},      {"shim", check_shim},
+    {"privileges", check_privileges}, {"namespaces", check_namespaces},   {"pids", check_pid_limit},
+    {"seccomp", check_seccomp},       {"userfaultfd", check_userfaultfd}, {"cgroups", check_cgroups},
+    {"fuse", fuse::check_kernel},     {"exits", check_accounting},        {"shim", check_shim},
 };
 
 }  // namespace
@@ -121,7 +122,18 @@ std::filesystem::path shim_path() {
 
 std::span<const Requirement> requirements() { return kRequirements; }
 
+// Unique mount ids are the newest feature in use.
+void check_kernel() {
+  constexpr unsigned kUniqueMountId = 0x4000;  // STATX_MNT_ID_UNIQUE
+  utsname kernel{};
+  uname(&kernel);
+  struct statx root{};
+  require(statx(AT_FDCWD, "/", 0, kUniqueMountId, &root) == 0 && (root.stx_mask & kUniqueMountId) != 0,
+          fmt::format("Linux {} is too old (it has no unique mount ids); {}", kernel.release, kOtherKernel));
+}
+
 void check_machine() {
+  check_kernel();
   for (const Requirement& requirement : kRequirements) requirement.check();
 }
 

@@ -26,7 +26,10 @@ struct Requirement {
 
 std::span<const Requirement> requirements();
 
-// Throws as the first requirement that is not met does.
+// Throws if the kernel is too old. Other checks would then fail too, and give the wrong remedies.
+void check_kernel();
+
+// Checks the kernel and then each requirement, and throws as the first that fails does.
 void check_machine();
 
 // The shim that belongs with the running program: ../lib/libkeyspan.so from its directory.

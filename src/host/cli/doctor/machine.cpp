@@ -54,7 +54,7 @@ void check_login_shells() {
   if (!shells.empty() && !sshd_has_its_library()) {
     throw Warning(
         fmt::format("an ssh session whose shell is {} stays outside Keyspan and gets this machine's own "
-                    "objects, since sshd does not run with libkeyspan-sshd.so; `systemctl restart ssh`",
+                    "objects, since sshd does not run with libkeyspan-sshd.so; restart its service",
                     fmt::join(shells, " or ")));
   }
 }

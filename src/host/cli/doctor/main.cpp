@@ -1,5 +1,6 @@
 // keyspan doctor: says what would keep this machine from being a good node, and what to do about it.
 
+#include <bpf/libbpf.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
@@ -10,6 +11,7 @@
 #include "cli/admin_client.h"
 #include "cli/doctor/doctor.h"
 #include "cli/local_cluster.h"
+#include "warden/warden.h"
 
 namespace keyspan::doctor {
 
@@ -61,6 +63,7 @@ agent::Config local_config(const cli::LocalCluster& cluster, int node) {
 
 Report examine(const Subject& subject) {
   Report report;
+  if (!report.check("kernel", warden::check_kernel)) return report;
   examine_machine(report);
   agent::Config config;
   std::optional<node::Options> options;
@@ -118,5 +121,6 @@ int parse_and_examine(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   spdlog::set_level(spdlog::level::off);  // the agent's code would log into the report
+  libbpf_set_print(nullptr);
   return keyspan::doctor::parse_and_examine(argc, argv);
 }

@@ -12,6 +12,7 @@
 
 #include "base/check.h"
 #include "os/foreign.h"
+#include "os/userfault_features.h"
 #include "pages/memory.h"
 
 namespace keyspan::pager {
@@ -20,7 +21,6 @@ namespace {
 using pages::kPageSize;
 
 // Newer than Debian 12's headers.
-constexpr uint64_t kFeaturePoison = 1 << 14;
 constexpr uint64_t kContinueProtected = 1 << 1;
 struct PoisonArguments {
   uffdio_range range;
@@ -28,12 +28,6 @@ struct PoisonArguments {
   int64_t updated;
 };
 constexpr unsigned long kPoison = _IOWR(UFFDIO, 0x08, PoisonArguments);
-
-// There are no REMOVE events: they do not tell MADV_REMOVE from MADV_DONTNEED, so the shim does that.
-constexpr uint64_t kFeatures = UFFD_FEATURE_EVENT_FORK | UFFD_FEATURE_EVENT_REMAP | UFFD_FEATURE_EVENT_UNMAP |
-                               UFFD_FEATURE_MISSING_SHMEM | UFFD_FEATURE_MINOR_SHMEM |
-                               UFFD_FEATURE_WP_HUGETLBFS_SHMEM | UFFD_FEATURE_THREAD_ID |
-                               UFFD_FEATURE_EXACT_ADDRESS | kFeaturePoison;
 
 // A fork or an exit of so much, in bytes of page tables, takes under 100 ms: 1.5 GB of memory.
 constexpr uint64_t kSmallSpace = 3 << 20;
@@ -131,7 +125,7 @@ int Userfault::control_memory(unsigned long request, Arguments& arguments, uint6
 
 int Userfault::activate() {
   from_program_ = true;
-  uffdio_api api{.api = UFFD_API, .features = kFeatures};
+  uffdio_api api{.api = UFFD_API, .features = os::kUserfaultFeatures};
   return control(UFFDIO_API, &api);
 }
 
