@@ -31,9 +31,12 @@ foreach(component ${components})
   cmake_path(GET component PARENT_PATH directory)
   add_subdirectory(${directory})
 endforeach()
-# These start in their caller's environment. Only the older DT_RPATH comes before its LD_LIBRARY_PATH.
-foreach(program keyspan keyspan-doctor keyspan-profile keyspan-spread keyspand)
-  target_link_options(${program} PRIVATE LINKER:--disable-new-dtags,-rpath,/usr/lib/${CMAKE_LIBRARY_ARCHITECTURE})
+# These start in their caller's environment. Only the older DT_RPATH comes before its LD_LIBRARY_PATH. It names a
+# package's own libraries, Debian's and EL's, and is absolute because a setuid program ignores $ORIGIN.
+set(KEYSPAN_BUNDLE /usr/lib/keyspan/bundled)
+foreach(program keyspan keyspan-doctor keyspan-enter keyspan-profile keyspan-spread keyspand)
+  target_link_options(${program} PRIVATE
+    LINKER:--disable-new-dtags,-rpath,${KEYSPAN_BUNDLE}:/usr/lib/${CMAKE_LIBRARY_ARCHITECTURE}:/usr/lib64)
 endforeach()
 add_subdirectory(packaging)
 include(cmake/sanitizers.cmake)

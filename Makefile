@@ -1,13 +1,14 @@
 # make             builds Keyspan and the imaging example into build/bin
 # make demo        runs the imaging job on 8 local nodes and on the bare kernel, and compares the images
-# make deb         builds the Debian package, in build/
+# make deb         builds the Debian package, in build/; so do make rpm and make tarball for theirs
 # make install     installs under PREFIX (/usr/local), with settings in /etc/keyspan
 # make everything  also builds the tests and benchmarks
 # make check       runs the quickest broad tests, in about two minutes
 # make test        runs the tests (TESTS=REGEX picks some)
+# make release-check  tries the packages on other distributions' libraries, and boots other kernels
 # make sanitize    runs tests and fuzzers under ASan, UBSan and TSan (make fuzz: the part that CI runs)
 # make lint        checks format, clang-tidy, Python types and shell scripts
-# make deps        installs the Debian packages for all of these; each target installs its own when it must
+# make deps        installs the Debian packages for the tests and checks; each target installs its own when it must
 
 BUILD ?= build
 PREFIX ?= /usr/local
@@ -23,7 +24,7 @@ PROGRAMS := keyspan keyspand keyspan_shim imaging
 export KEYSPAN_BUILD := $(abspath $(BUILD))
 CONFIGURE := cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
 
-.PHONY: programs demo deb install everything check test sanitize fuzz lint deps clean
+.PHONY: programs demo deb rpm tarball install everything check test release-check sanitize fuzz lint deps clean
 .NOTPARALLEL:
 
 programs:
@@ -35,15 +36,23 @@ demo: programs
 	tools/demo
 
 # CMake makes folders under the umask, and every user must be able to enter them.
+PACK := umask 022 && cd $(BUILD) && cpack -G
+
 deb: programs
-	$(call need,deb)
-	umask 022 && cd $(BUILD) && cpack
+	$(PACK) DEB
+
+rpm: programs
+	$(call need,rpm)
+	$(PACK) RPM
+
+tarball: programs
+	$(PACK) TGZ
 
 install: programs
 	umask 022 && cmake --install $(BUILD) --prefix $(PREFIX)
 
 everything:
-	$(call need,build deb test)
+	$(call need,build test)
 	$(CONFIGURE)
 	cmake --build $(BUILD) -j $(JOBS)
 
@@ -52,6 +61,10 @@ check: test
 
 test: everything
 	ctest --test-dir $(BUILD) -j $(CORES) --output-on-failure --no-tests=error $(if $(TESTS),-R '$(TESTS)')
+
+release-check: everything
+	$(call need,rpm release)
+	/usr/bin/python3 -B -m pytest -v tests/release
 
 sanitize:
 	$(call need,sanitize)
@@ -68,7 +81,7 @@ lint:
 	.ci/lint $(BUILD) $(JOBS)
 
 deps:
-	$(call need,build deb test lint sanitize)
+	$(call need,build test lint sanitize)
 
 clean:
 	rm -rf $(BUILD)

@@ -2,7 +2,8 @@
 # private folder. Only `keyspan` and `keyspand` are linked into the PATH.
 set(home lib/keyspan)
 set(executable OWNER_READ OWNER_WRITE OWNER_EXECUTE GROUP_READ GROUP_EXECUTE WORLD_READ WORLD_EXECUTE)
-install(TARGETS keyspan keyspand keyspan-doctor keyspan-profile keyspan-spread imaging DESTINATION ${home}/bin)
+set(programs keyspan keyspand keyspan-doctor keyspan-profile keyspan-spread imaging)
+install(TARGETS ${programs} DESTINATION ${home}/bin)
 install(TARGETS keyspan-enter DESTINATION ${home}/bin PERMISSIONS ${executable} SETUID)
 install(TARGETS keyspan_shim keyspan_login keyspan_sshd DESTINATION ${home}/lib)
 foreach(link bin/keyspan sbin/keyspand)
@@ -23,17 +24,27 @@ install(CODE "
   set(scratch \"${CMAKE_CURRENT_BINARY_DIR}\")
   include(\"${CMAKE_CURRENT_SOURCE_DIR}/install.cmake\")")
 
+# Packages go under /usr, and may be for another distribution.
+set(CPACK_KEYSPAN_BUNDLED "^lib(absl_|bpf|civetweb|fmt|IPSec_MB|prometheus-cpp|tomlplusplus|xxhash|Zydis)")
+list(APPEND programs keyspan-enter)
+list(TRANSFORM programs REPLACE ".+" "$<TARGET_FILE:\\0>")
+install(CODE "
+  if(CMAKE_INSTALL_PREFIX STREQUAL /usr)
+    set(programs \"${programs}\")
+    set(bundled \"${CPACK_KEYSPAN_BUNDLED}\")
+    set(bundle ${KEYSPAN_BUNDLE})
+    set(system_libraries /usr/lib/${CMAKE_LIBRARY_ARCHITECTURE})
+    include(\"${CMAKE_CURRENT_SOURCE_DIR}/bundle.cmake\")
+  endif()")
+
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)
 set(CPACK_PACKAGE_CONTACT "The Keyspan project <root@localhost>")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "System V IPC across a cluster, for unmodified programs")
 set(CPACK_PACKAGE_DESCRIPTION "One key means the same semaphore set, message queue or shared memory segment
 on every machine, and objects survive a machine's crash.")
-set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
-set(CPACK_DEBIAN_PACKAGE_SECTION admin)
-set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS nftables)
-set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
-file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA deb/*)
+set(CPACK_PACKAGE_RELOCATABLE OFF)
+set(CPACK_VERBATIM_VARIABLES ON)
+set(CPACK_PROJECT_CONFIG_FILE ${CMAKE_CURRENT_SOURCE_DIR}/formats.cmake)
 set(CPACK_OUTPUT_CONFIG_FILE ${PROJECT_BINARY_DIR}/CPackConfig.cmake)
 include(CPack)

@@ -4,8 +4,10 @@ foreach(template keyspan.service ssh.service.conf sshd.conf)
 endforeach()
 file(INSTALL ${scratch}/sshd.conf DESTINATION ${CMAKE_INSTALL_PREFIX}/share/keyspan)
 file(INSTALL ${scratch}/keyspan.service DESTINATION ${CMAKE_INSTALL_PREFIX}/lib/systemd/system)
-file(INSTALL ${scratch}/ssh.service.conf DESTINATION ${CMAKE_INSTALL_PREFIX}/lib/systemd/system/ssh.service.d
-  RENAME 00-keyspan.conf)
+foreach(unit ssh sshd)  # Debian's name, and EL's
+  file(INSTALL ${scratch}/ssh.service.conf DESTINATION ${CMAKE_INSTALL_PREFIX}/lib/systemd/system/${unit}.service.d
+    RENAME 00-keyspan.conf)
+endforeach()
 
 foreach(page keyspan.1 keyspan.toml.5 keyspand.8)
   string(REGEX MATCH ".$" section ${page})

@@ -8,12 +8,19 @@ import tempfile
 from pathlib import Path
 
 from imaging_job import SUMMARY
-from localcluster import ROOT, eventually, run_checked
+from localcluster import BIN, ROOT, eventually, run_checked
 from support import cgroup_of
 
 USER = ["setpriv", "--reuid=geo", "--regid=geo", "--init-groups", "env", "-C", "/home/geo", "HOME=/home/geo", "USER=geo"]
 COUNCIL = 'council = ["127.0.0.1", "127.0.0.2", "127.0.0.3"]'
 PEERS = [2, 3, 4]
+
+
+def make_package(kind, folder):
+    """Packs the build as DEB, RPM or TGZ, and returns the file."""
+    run_checked(["cpack", "-G", kind, "-B", folder], cwd=BIN.parent, umask=0o022, timeout=600)
+    (package,) = folder.glob("keyspan*")
+    return package
 
 
 class Guest:

@@ -4,7 +4,7 @@ import json
 import re
 
 import pytest
-from guest import Guest
+from guest import Guest, make_package
 from localcluster import BIN, ROOT, eventually, run_checked
 from old_program import make_container
 from support import PIPES, read_line
@@ -16,9 +16,7 @@ ELSEWHERE = "keyspan run --run-dir /run/peer2 --"
 
 @pytest.fixture(scope="module")
 def guest(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("deb")
-    run_checked(["cpack", "-B", folder], cwd=BIN.parent, umask=0o022, timeout=600)
-    (package,) = folder.glob("keyspan_*.deb")
+    package = make_package("DEB", tmp_path_factory.mktemp("deb"))
     with Guest() as machine:
         machine.write("/srv/keyspan.deb", package.read_bytes())
         machine.sh("dpkg --install /srv/keyspan.deb")
@@ -45,6 +43,21 @@ def sees(listing):
 
 def test_the_imaging_job(guest):
     guest.check_imaging("/usr")
+
+
+def test_it_needs_no_more_of_the_system_than_el9_has(guest):
+    """If this fails, add the function to src/host/os/backports.cpp, or the library to the package's bundle."""
+    headers = guest.sh("objdump -p /usr/lib/keyspan/*/*").stdout
+    needed = set(re.findall(r"NEEDED +(\S+)", headers)) - set(guest.sh("ls /usr/lib/keyspan/bundled").stdout.split())
+    assert needed == {
+        "ld-linux-x86-64.so.2", "libc.so.6", "libm.so.6", "libgcc_s.so.1", "libstdc++.so.6", "libcrypto.so.3", "libssl.so.3",
+        "libdw.so.1", "libelf.so.1", "libpng16.so.16", "libsystemd.so.0", "libz.so.1",
+    }
+    newest = {"GLIBC": [2, 34], "GLIBCXX": [3, 4, 29], "CXXABI": [1, 3, 13], "GCC": [7, 0, 0], "OPENSSL": [3, 0, 0]}
+    symbols = guest.sh("nm --dynamic --undefined-only /usr/lib/keyspan/*/*").stdout
+    used = re.findall(rf"(\S+)@({'|'.join(newest)})_([\d.]+)", symbols)
+    assert {family for _, family, _ in used} == newest.keys()
+    assert [name for name, family, version in used if list(map(int, version.split("."))) > newest[family]] == []
 
 
 def test_a_user_gains_nothing(guest):

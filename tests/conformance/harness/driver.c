@@ -6,8 +6,8 @@
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
-#include <sys/pidfd.h>
 #include <sys/random.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <time.h>
 #include <unistd.h>
@@ -86,7 +86,7 @@ static Report carry_meetings(const Party* parties, double deadline) {
 
 // Returns whether the party cleaned up and left in time.
 static int await_departure(const Party* party) {
-  struct pollfd exit_event = {.fd = pidfd_open(party->launcher, 0), .events = POLLIN};
+  struct pollfd exit_event = {.fd = (int)syscall(SYS_pidfd_open, party->launcher, 0), .events = POLLIN};
   int left = poll(&exit_event, 1, kCleanupMilliseconds) == 1;
   if (!left) kill(party->launcher, SIGKILL);
   waitpid(party->launcher, NULL, 0);

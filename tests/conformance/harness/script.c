@@ -8,9 +8,9 @@
 #include <stdio.h>
 #include <string.h>
 #include <sys/mman.h>
-#include <sys/pidfd.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 enum { kMaxLeftovers = 8192 };
@@ -137,7 +137,8 @@ int exec_helper(const char* suffix, const char* name, int argument) {
 
 // Waits for the driver to hang up, and tells it if the body dies first.
 static void supervise(pid_t body) {
-  struct pollfd events[] = {{.fd = STDIN_FILENO}, {.fd = pidfd_open(body, 0), .events = POLLIN}};
+  struct pollfd events[] = {{.fd = STDIN_FILENO},
+                            {.fd = (int)syscall(SYS_pidfd_open, body, 0), .events = POLLIN}};
   while (poll(events, 2, -1) <= 0 || !events[0].revents) {
     siginfo_t death = {0};
     if (!events[1].revents || waitid(P_PID, body, &death, WEXITED | WNOWAIT)) continue;
