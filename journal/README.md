@@ -540,6 +540,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [two-drains-hang](bugs/two-drains-hang.md) | Two drains at once left too few nodes, and both hung |
 | [two-ends-order](bugs/two-ends-order.md) | Two ends on two nodes were applied in the wrong order |
 | [two-execs-killed-by-wake](bugs/two-execs-killed-by-wake.md) | The wake signal killed a new program while the first thread was in an `exec` too |
+| [two-losses-refuse-small-user](bugs/two-losses-refuse-small-user.md) | A full cluster refused users who had not filled it |
 | [two-mremaps](bugs/two-mremaps.md) | Two threads that moved attachments made the agent forget one |
 | [two-trials-never-elect](bugs/two-trials-never-elect.md) | Two trial machines in one council said for ever that it was electing a leader |
 | [undo-repairs-starves-layout](bugs/undo-repairs-starves-layout.md) | One node that stalled now and then kept every copy in one rack, and hung every drain |

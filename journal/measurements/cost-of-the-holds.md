@@ -30,4 +30,4 @@ b8277c5 has [held calls](../decisions/held-calls.md), [held exits](../decisions/
 `patterns_when_another_user_has_taken_all_the_memory_that_it_may` timed out on overloaded cores, as it had in 0.5.0. Its hog fills 140,000 pages. Alone that takes 1.7 s. Beside the test's recorder it took about 50 s, and 100 s with 0.5.0's code, in one run each at a load near 100.
 Every release of the recorder takes back the hog's write rights, which is the known cliff of a writer beside a busy neighbour. The test is unchanged, and the cliff is still there when both are in one key space.
 
-In that same run, overload got two of the five nodes suspected at once. The other three were then beyond the room that is kept for one loss, and a small user's call gave ENOMEM. That is the known issue `two-losses-refuse-small-user`. Four later tries, with two nodes cut off or crashed beside a hog, did not show it.
+In that same run, overload got two of the five nodes suspected at once. The other three were then beyond the room that is kept for one loss, and a small user's call gave ENOMEM. [One cause](../bugs/two-losses-refuse-small-user.md) has since been fixed. Four later tries, with two nodes cut off or crashed beside a hog, did not show it.

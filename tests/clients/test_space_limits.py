@@ -82,6 +82,8 @@ def test_a_hog_cannot_take_the_memory_of_a_quota(site):
     assert hog("hog", "fill", 1, 4096 * PAGES_PER_MB, 1)[1] == "SIGBUS"
     for verb in ("fill", "check"):
         assert hog("kept", verb, 1, 100 * PAGES_PER_MB, 1) == [str(100 * PAGES_PER_MB), "ok"]
+    lock = "shmctl(shmget(1, 0, 0), 0, 0); print semop(semget(0, 999, 0600), pack('s3', 998, 1, 0x1000)) ? 'ok' : $!"
+    assert site.perl("kept", 0, lock) == "ok"
     for space in ("hog", "kept"):
         site.space("remove", space)
 

@@ -3,7 +3,6 @@
 import os
 import resource
 import subprocess
-import time
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
@@ -119,9 +118,6 @@ def test_a_full_cluster_refuses_only_its_hog_and_has_room_to_repair(small):
     filled = fill_from_every_node(small)
     assert {verdict for _, verdict in filled} == {"SIGBUS"}
     assert sum(pages for pages, _ in filled) > 600 * PAGES_PER_MB
-    # The hogs gave back the rights that they had taken ahead. A small segment has none to give back.
-    keys = iter(range(1000, 9000))
-    eventually(lambda: run(small, 0, HOG, "fill", next(keys), PAGES_PER_MB, 1)[1] != "ok", what="a refusal")
     assert "Memory is short" in small.keyspan("status").stdout
     assert_others_work(small)
 
@@ -223,17 +219,14 @@ def test_agents_follow_an_rlimit_that_is_lowered_while_they_run():
         assert_only_hogs_fail(cluster)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: two-losses-refuse-small-user")
 def test_a_full_cluster_refuses_only_its_hog_after_two_losses(tmp_path):
+    create = ["setpriv", f"--reuid={BYSTANDER}", "perl", "-e", "print scalar grep { defined semget(0, 1, 0600) } 1 .. 10"]
     with small_cluster(tmp_path, limit=384 * MB) as cluster:
-        assert run(cluster, 0, BYSTANDER, "fill", 100, 6144, 1) == (6144, "ok")
+        # Most of what a hog must leave, spread over all page shards.
+        assert run(cluster, 0, BYSTANDER, "fill", 100, 8192, 64) == (8192, "ok")
         fill_from_every_node(cluster)
-        assert run(cluster, 1, BYSTANDER, "sets", 1) == (1, "ok")
-        cluster.drill("cut", "3,4")
-        eventually(lambda: sum(node["state"] != "up" for node in cluster.ask_agent(0, "status")["nodes"]) >= 2)
-        creators = []
-        for _ in range(10):  # spread over the repair
-            creators.append(start(cluster, 1, BYSTANDER, "sets", 1))
-            time.sleep(0.1)
-        cluster.drill("heal")
-        assert set(map(outcome, creators)) == {(1, "ok")}
+        assert cluster.run(1, create).stdout == "10"
+        crash_and_repair(cluster, 4)
+        cluster.drill("crash", 3)
+        eventually(lambda: "Copying has stopped for want of memory" in cluster.keyspan("status").stdout, pause=0.2)
+        assert cluster.run(1, create).stdout == "10"

@@ -21,6 +21,10 @@ inline Account account_of(Uid user, KeySpaceId space) { return space << 32 | use
 inline Uid user_of(Account account) { return static_cast<Uid>(account); }
 inline SpaceTag tag_of(Account account) { return account >> 32; }
 
+// Undo lists are outside a space's quota, so they have a tag of their own.
+inline SpaceTag undo_tag_of(KeySpaceId space) { return static_cast<SpaceTag>(space) ^ 1U << 31; }
+inline Account undo_account_of(Uid user, KeySpaceId space) { return account_of(user, undo_tag_of(space)); }
+
 // Snapshots' copies are charged to this id, which no user has. They only borrow memory that nothing else
 // needs.
 inline constexpr Uid kSnapshots = UINT32_MAX;
@@ -29,7 +33,7 @@ inline constexpr Uid kSnapshots = UINT32_MAX;
 struct Rationing {
   bool everyone = false;
   std::vector<Uid> users;
-  std::vector<SpaceTag> exempt;  // spaces for whose quotas room has been kept, ascending
+  std::vector<SpaceTag> exempt;  // spaces with quotas, and their undo lists, ascending
 
   bool any() const { return everyone || !users.empty(); }
   bool bars(Account account) const {

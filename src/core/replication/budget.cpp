@@ -158,28 +158,37 @@ int64_t Budget::load() const {
 }
 
 // What is kept for quotas counts as taken, and users are judged by what they have in other spaces.
-Rationing Budget::rationing() const {
-  if (load() >= hard_limit()) return {.everyone = true};
-  const int64_t free = admission_limit() - load() - unspent_;
-  const int64_t most = std::max(kTimesFree * free, hard_limit() / kSmallShare);
-  Rationing rationing{.everyone = unspent_ > 0 && load() + unspent_ >= copy_limit()};
+Rationing Budget::rationing_at(int64_t load) const {
+  if (load >= hard_limit()) return {.everyone = true};
+  const int64_t small = hard_limit() / kSmallShare;
+  const int64_t most = std::max(kTimesFree * (admission_limit() - load - unspent_), small);
+  Rationing rationing{.everyone = unspent_ > 0 && load + unspent_ >= copy_limit()};
   if (must_evict_snapshots()) rationing.users.push_back(kSnapshots);
   if (charged_ < most && !rationing.any()) return rationing;
   absl::btree_map<Uid, int64_t> by_user;
-  for (const auto& [account, bytes] : usage_) {
-    if (!quotas_.contains(tag_of(account))) by_user[user_of(account)] += bytes;
-  }
-  // A failover can bring more of the largest user's shards here than it could have added itself. That must
-  // not take the room that it had to leave for others.
+  int64_t for_quotas = unspent_;
+  for (const auto& [account, bytes] : usage_)
+    (quotas_.contains(tag_of(account)) ? for_quotas : by_user[user_of(account)]) += bytes;
+  // Failovers can bring more of the largest user's shards here than it could have added itself. That must not
+  // take the room that it had to leave for others, which grows with this node's share of the shards.
   int64_t largest = 0;
   for (const auto& [user, bytes] : by_user) largest = std::max(largest, bytes);
-  const int64_t excess = largest + reserved_ - admission_limit() / (kTimesFree + 1) * kTimesFree;
-  const int64_t most_for_others = std::max(most, kTimesFree * (free + excess));
+  const auto room =
+      static_cast<int64_t>(static_cast<double>(admission_limit()) * std::max(1.0, share_ * survivors()));
+  const int64_t of_others = charged_ + unspent_ - for_quotas - largest;
+  const int64_t most_for_others =
+      std::max(most, kTimesFree * ((room - for_quotas) / (kTimesFree + 1) - of_others));
   for (const auto& [user, bytes] : by_user) {
     if (bytes >= (bytes == largest ? most : most_for_others)) rationing.users.push_back(user);
   }
   if (!rationing.any()) return rationing;
-  for (const auto& [space, quota] : quotas_) rationing.exempt.push_back(space);
+  for (const auto& [space, quota] : quotas_) {
+    rationing.exempt.push_back(space);
+    // Its undo lists are judged as one more user, whatever their openers have elsewhere.
+    if (used_by(undo_tag_of(space)) < most && load + unspent_ + small < hard_limit())
+      rationing.exempt.push_back(undo_tag_of(space));
+  }
+  std::ranges::sort(rationing.exempt);
   return rationing;
 }
 

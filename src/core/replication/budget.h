@@ -59,7 +59,9 @@ class Budget {
   bool fits_spare_copy(int64_t bytes) const { return bytes <= spare_room(); }
   int64_t spare_room() const;
   bool fits_beside_repair(int64_t bytes) const { return load() + bytes <= admission_limit(); }
-  Rationing rationing() const;
+  Rationing rationing() const { return rationing_at(load()); }
+  // Someone is rationed, or nearly. A program that is refused ends, and that gives a little back.
+  bool is_short() const { return rationing_at(load() + admission_limit() / 16).any(); }
 
   // Every other judgement overlooks snapshots' copies, so they must go as soon as their memory is needed.
   bool must_evict_snapshots() const { return of_snapshots_ > 0 && !fits_copy(of_snapshots_); }
@@ -71,6 +73,7 @@ class Budget {
   int64_t buffers() const;
   int64_t least_cache() const;
   int64_t load() const;
+  Rationing rationing_at(int64_t load) const;
   double part_held() const;  // of all that the cluster stores, counting one copy
   int64_t unspent_of(SpaceTag space) const;
   int survivors() const;

@@ -80,6 +80,54 @@ TEST(Budget, TheLargestUsersCopiesTakeNoRoomFromOthers) {
   EXPECT_EQ(budget.rationing(), (Rationing{.users = {1, 2}}));
 }
 
+TEST(Budget, NorDoTheyAfterMoreFailuresThanRoomWasKeptFor) {
+  Budget budget = budget_in(map_of(5, 5));
+  grow_until_barred(budget, 1);
+  const int64_t other = budget.used() / 10;
+  budget.charge(2, other);
+  EXPECT_EQ(budget.rationing(), (Rationing{.users = {1}}));
+  budget.on_map(map_of(5, 3), 1);
+  budget.charge(2, other * 2 / 3);
+  while (budget.fits_copy(kMegabyte)) budget.charge(1, kMegabyte);
+  EXPECT_EQ(budget.rationing(), (Rationing{.users = {1}}));
+
+  // The repair's own buffers may take all but the last of the memory.
+  for (int64_t heap = 0; !budget.rationing().everyone;
+       budget.on_reading({.limit = kLimit, .heap = heap += kMegabyte}))
+    ASSERT_FALSE(budget.rationing().bars(2));
+}
+
+TEST(Budget, NorBesideAQuota) {
+  Budget budget = budget_in(map_of(5, 5));
+  budget.set_quotas({{7, budget.largest_quota(7) / 4}});
+  grow_until_barred(budget, 1);
+  const int64_t largest = budget.used();
+  budget.on_map(map_of(5, 4), 1);
+  budget.charge(1, largest / 3);
+  budget.charge(2, largest / 10);
+  EXPECT_FALSE(budget.rationing().bars(2));
+}
+
+TEST(Budget, TheUndoListsOfASpaceWithAQuotaStopOnlyAtTheirOwnSize) {
+  Budget budget = budget_in(map_of(5, 5));
+  budget.set_quotas({{7, 100 * kMegabyte}});
+  grow_until_barred(budget, 1);
+  const int64_t before = budget.used();
+  EXPECT_TRUE(budget.rationing().bars(undo_account_of(1, 8)));
+  while (!budget.rationing().bars(undo_account_of(1, 7))) budget.charge(undo_account_of(1, 7), kMegabyte);
+  EXPECT_GT(budget.used(), before + 10 * kMegabyte);
+  EXPECT_TRUE(budget.fits_copy(budget.used() / 4 + budget.kept_for_quotas()));
+}
+
+TEST(Budget, MemoryIsStillShortWhenALittleHasComeBack) {
+  Budget budget = budget_in(map_of(5, 5));
+  grow_until_barred(budget, 1);
+  budget.charge(1, -10 * kMegabyte);
+  EXPECT_TRUE(budget.is_short() && !budget.rationing().any());
+  budget.charge(1, -budget.used() / 8);
+  EXPECT_FALSE(budget.is_short());
+}
+
 TEST(Budget, ARepairLeavesTheClusterAsLargeAsItWas) {
   EXPECT_NEAR(budget_in(map_of(5, 5)).admission_limit() * 5, budget_in(map_of(5, 4)).admission_limit() * 4,
               4 * kMegabyte);

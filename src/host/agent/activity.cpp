@@ -82,6 +82,7 @@ nlohmann::json activity(Agent& agent) {
            {"memory_room_bytes", budget.admission_limit()},
            {"memory_used_bytes", budget.used()},
            {"memory_kept_bytes", budget.kept_for_quotas()},
+           {"memory_short", budget.is_short() ? 1 : 0},
            {"memory_rationing", budget.rationing().any() ? 1 : 0},
            {"memory_refused_copies", admission.copies_refused()},
            {"memory_refused_copy_bytes", admission.bytes_refused()},

@@ -36,15 +36,15 @@ int64_t refused_copies(const Json& memory) {
 }
 
 void print_memory(const Json& memory) {
-  int rationing = 0;
+  int short_nodes = 0;
   int64_t bytes = 0;
   for (const Json& node : memory) {
-    rationing += node.at("rationing").get<int>();
+    short_nodes += node.at("short").get<int>();
     bytes += node.at("refused_copy_bytes").get<int64_t>();
   }
-  if (rationing > 0)
+  if (short_nodes > 0)
     fmt::print("\nMemory is short on {} nodes: the largest users get ENOMEM, or SIGBUS on new pages.\n",
-               rationing);
+               short_nodes);
   if (const int64_t copies = refused_copies(memory); copies > 0) {
     fmt::print(
         "\nCopying has stopped for want of memory: {} shard copies ({} MB) do not fit. Calls and pages of a "

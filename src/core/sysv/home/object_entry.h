@@ -94,8 +94,10 @@ struct ObjectEntry {
     context.spaces.settle(object.header.space, counted, removed ? 0 : cost);
     if constexpr (kIsSet) {
       for (const auto& [user, lists] : object.semaphores().openers()) lists_charged.try_emplace(user);
-      for (auto& [user, paid] : lists_charged)
-        context.step.settle(user, paid, removed ? 0 : object.semaphores().list_bytes(user));
+      for (auto& [user, paid] : lists_charged) {
+        context.step.settle(undo_account_of(user, object.header.space), paid,
+                            removed ? 0 : object.semaphores().list_bytes(user));
+      }
       absl::erase_if(lists_charged, [](const auto& entry) { return entry.second == 0; });
     }
   }

@@ -112,8 +112,9 @@ bool SemaphoreSet::would_succeed(const Call& semop) const {
 void SemaphoreSet::operate(Call call, const StepContext& context) {
   // Linux opens the list before any check, and a list's end sets sem_otime.
   if (std::ranges::any_of(ops_of(call), [](const SemOp& op) { return (op.flags & SEM_UNDO) != 0; })) {
-    if ((!context.step.admits(call.subject.credentials.uid) && semaphores_.opens_list(call)) ||
-        (!context.step.admits(header.cuid) && semaphores_.reaches_far(call))) {
+    const auto admits = [&](Uid user) { return context.step.admits(undo_account_of(user, header.space)); };
+    if ((!admits(call.subject.credentials.uid) && semaphores_.opens_list(call)) ||
+        (!admits(header.cuid) && semaphores_.reaches_far(call))) {
       return context.reply(call, -ENOMEM);
     }
     semaphores_.open_undo_list(call);
