@@ -140,6 +140,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [Guarding the agent against its own users](decisions/guarding-the-agent.md)
 - [Bringing ssh logins into Keyspan](decisions/ssh-logins.md)
 - [Packaging and stopping](decisions/packaging.md)
+- [One build for other distributions](decisions/one-build-for-other-distributions.md)
 - [Profiling a job](decisions/profiling-a-job.md)
 
 ### Speed
@@ -248,6 +249,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [device-number-outlives-loss](bugs/device-number-outlives-loss.md) | A node kept a stopgap device number after a recovery |
 | [differences-that-stay](bugs/differences-that-stay.md) | Six differences for which we found no safe fix |
 | [direct-writes-stop-releases](bugs/direct-writes-stop-releases.md) | Direct writes that never paused held up a node's releases |
+| [doctor-misjudges-kernels](bugs/doctor-misjudges-kernels.md) | `doctor` passed EL9's userfaultfd, and buried its verdict on Linux 6.1 |
 | [doctor-misleads-users](bugs/doctor-misleads-users.md) | `doctor` gave a user false remedies |
 | [doctor-skips-folders](bugs/doctor-skips-folders.md) | `doctor` found nothing wrong with a bad `run_dir` or `data_dir` |
 | [double-sem-unlink](bugs/double-sem-unlink.md) | Two racing sem_unlink calls both succeeded |
