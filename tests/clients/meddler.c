@@ -1,4 +1,5 @@
 // meddler close: one thread attaches a segment over and over, while another keeps closing every descriptor.
+// meddler first: new threads make their first calls beside such a thread.
 // meddler lock: locks all memory while it has the view of an attachment that is gone.
 
 #include <err.h>
@@ -6,11 +7,12 @@
 #include <signal.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/sem.h>
 #include <sys/shm.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
-enum { kSize = 8192, kRounds = 150 };
+enum { kSize = 8192, kRounds = 150, kThreads = 500 };
 
 static char* attach(int id) {
   char* segment = shmat(id, NULL, 0);
@@ -24,23 +26,41 @@ static void expect_no_attachment(int id) {
   if (status.shm_nattch != 0) errx(1, "%lu attachments are left", status.shm_nattch);
 }
 
-static void* keep_closing(void* unused) {
+static void* keep_closing(void* burst) {
   for (unsigned turn = 0;; ++turn) {
-    closefrom(3);
+    for (int left = *(int*)burst; left > 0; --left) closefrom(3);
     usleep(100 << turn % 9);
   }
-  return unused;
+  return NULL;
 }
 
 static void attach_beside_closes(int id) {
   pthread_t closer = 0;
-  pthread_create(&closer, NULL, keep_closing, NULL);
+  static int burst = 1;
+  pthread_create(&closer, NULL, keep_closing, &burst);
   for (int round = 0; round < kRounds; ++round) {
     char* segment = attach(id);
     if (segment[0]++ != (char)round) errx(1, "a write is missing");
     munmap(segment, kSize);
   }
   expect_no_attachment(id);
+}
+
+static void* post(void* set) {
+  if (semop(*(int*)set, &(struct sembuf){0, 1, 0}, 1) != 0) err(1, "semop");
+  return NULL;
+}
+
+static void call_first_beside_closes(void) {
+  pthread_t thread = 0;
+  static int burst = 2000;
+  pthread_create(&thread, NULL, keep_closing, &burst);
+  int set = semget(IPC_PRIVATE, 1, 0600);
+  for (int round = 0; round < kThreads; ++round) {
+    pthread_create(&thread, NULL, post, &set);
+    pthread_join(thread, NULL);
+  }
+  if (semctl(set, 0, GETVAL) != kThreads) errx(1, "a post is missing or repeated");
 }
 
 // The child inherits the attachment's view, as a thread finds it during another's munmap.
@@ -62,8 +82,10 @@ static void lock_beside_an_old_view(int id) {
 }
 
 int main(int count, char** words) {
-  if (count != 2) errx(2, "usage: meddler close|lock");
+  if (count != 2) errx(2, "usage: meddler close|first|lock");
   const int id = shmget(IPC_PRIVATE, kSize, 0600);
-  (strcmp(words[1], "close") == 0 ? attach_beside_closes : lock_beside_an_old_view)(id);
+  if (strcmp(words[1], "close") == 0) attach_beside_closes(id);
+  if (strcmp(words[1], "first") == 0) call_first_beside_closes();
+  if (strcmp(words[1], "lock") == 0) lock_beside_an_old_view(id);
   return shmctl(id, IPC_RMID, NULL);
 }

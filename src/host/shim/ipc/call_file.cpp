@@ -52,7 +52,7 @@ int try_to_fetch() {
   int descriptor = -1;
   const long size = receive_packet(socket, &welcome, sizeof(welcome), {&descriptor, 1});
   if (size == -EBADF) return -EBADF;
-  raw(SYS_close, socket);
+  hang_up(socket, {&descriptor, 1});
   if (descriptor < 0) return size == sizeof(welcome) ? -EMFILE : -ECONNRESET;
   if (its_device == 0) its_device = device_of(descriptor).value_or(0);
   return descriptor;

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cstring>
 #include <ctime>
+#include <optional>
 #include <utility>
 
 #include "abi/entry_protocol.h"
@@ -104,17 +105,16 @@ uint64_t image_of(Seats& seats) {
   return seats.image.load();
 }
 
-// Closes the descriptor.
 Slot* map_slot(int descriptor, size_t size) {
   if (descriptor < 0) return nullptr;
   const long start = map_own(size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor);
-  raw(SYS_close, descriptor);
   if (failed(start)) return nullptr;
   raw(SYS_madvise, start, size, MADV_DONTFORK);
   return reinterpret_cast<Slot*>(start);
 }
 
-bool ask_for_slot(Seat& seat, const programs::Hello& hello, Need need) {
+// Empty if another thread has closed one of its descriptors.
+std::optional<bool> ask_once(Seat& seat, const programs::Hello& hello, Need need) {
   const bool essential = need == Need::Essential;
   unmap(seat);
   const DescriptorsBorrowed borrowed;
@@ -129,7 +129,8 @@ bool ask_for_slot(Seat& seat, const programs::Hello& hello, Need need) {
   int descriptors[2];
   send_packet(socket, &hello, sizeof(hello));  // a refusal may be waiting even if this fails
   const long size = receive_packet(socket, &welcome, sizeof(welcome), descriptors);
-  raw(SYS_close, socket);
+  if (size == -EBADF) return std::nullopt;
+  hang_up(socket, descriptors);
   seat.was_turned_away = size == sizeof(welcome) && welcome.error != 0 && welcome.error != ENOMEM;
   if (!essential && (size != sizeof(welcome) || welcome.error != 0)) return false;
   if (size != sizeof(welcome)) die("the agent hung up; see its log, and start this program again");
@@ -144,13 +145,23 @@ bool ask_for_slot(Seat& seat, const programs::Hello& hello, Need need) {
   seat.pid_count = welcome.pid_count;
   seat.slot = map_slot(descriptors[0], sizeof(Slot) + welcome.limits.capacity);
   seat.exit_word.arm(descriptors[1]);
-  if (seat.slot == nullptr || descriptors[1] < 0) {
+  bool was_closed = false;
+  for (const int descriptor : descriptors)
+    was_closed |= descriptor >= 0 && raw(SYS_close, descriptor) == -EBADF;
+  if (was_closed || seat.slot == nullptr || descriptors[1] < 0) {
     unmap(seat);
+    if (was_closed) return std::nullopt;
     if (essential) warn(kShortage);
     return false;
   }
   make_undo_list();
   return true;
+}
+
+bool ask_for_slot(Seat& seat, const programs::Hello& hello, Need need) {
+  for (;;) {
+    if (const std::optional<bool> is_seated = ask_once(seat, hello, need)) return *is_seated;
+  }
 }
 
 }  // namespace

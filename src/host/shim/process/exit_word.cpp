@@ -45,9 +45,7 @@ long unused_offset() {
 }  // namespace
 
 void ExitWord::arm(int file) {
-  if (file < 0) return;
-  if (!may_have_own_filter()) link(file);
-  raw(SYS_close, file);
+  if (file >= 0 && !may_have_own_filter()) link(file);
 }
 
 void ExitWord::link(int file) {

@@ -10,7 +10,7 @@ namespace keyspan::shim {
 // All zeros is none.
 class ExitWord {
  public:
-  // Gives the calling thread one, unless it has this already. Closes `file`, which may be negative.
+  // Gives the calling thread one, unless it has this already. `file` may be negative.
   void arm(int file);
 
   // Once its thread has ended.

@@ -116,4 +116,8 @@ long receive_packet(int socket, void* data, size_t size, std::span<int> descript
   return result;
 }
 
+void hang_up(int socket, std::span<const int> received) {
+  if (std::ranges::count(received, socket) == 0) raw(SYS_close, socket);
+}
+
 }  // namespace keyspan::shim

@@ -36,4 +36,7 @@ long receive_packet(int socket, void* data, size_t size, std::span<int> descript
 // itself. Returns 0 or -errno. Nothing else in the shim needs to hear of a fork.
 long enroll();
 
+// Closes the socket, unless another thread has done so and a descriptor that it brought has its number.
+void hang_up(int socket, std::span<const int> received);
+
 }  // namespace keyspan::shim
