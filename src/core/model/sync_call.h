@@ -2,20 +2,9 @@
 
 #include <cstdint>
 
-#include "base/fields.h"
 #include "model/ids.h"
 
 namespace keyspan {
-
-// Semaphores of one set that a thread holds as a lock.
-struct Lock {
-  uint64_t set = 0;
-  uint64_t semaphores = 0;  // a bit for each number, modulo 64; none for no lock
-
-  bool overlaps(const Lock& other) const { return set == other.set && (semaphores & other.semaphores) != 0; }
-  auto operator<=>(const Lock&) const = default;
-  KS_FIELDS(set, semaphores)
-};
 
 // A call by which a thread synchronizes with others, as the page layer sees it. A thread's work between two
 // such calls is an *interval*.
@@ -29,15 +18,13 @@ struct SyncCall {
 
   uint32_t thread = 0;
   uint32_t process = 0;
-  uint64_t object = 0;      // names the set or queue
-  uint64_t key = 0;         // and also the semaphores
-  uint64_t semaphores = 0;  // as in Lock
+  uint64_t object = 0;  // names the set or queue
+  uint64_t key = 0;     // and also the semaphores
   Move move = Move::Other;
   bool releases = false;  // others can learn from it that the thread's work is done
   bool undone = false;    // wholly, by SEM_UNDO
   KeySpaceId space = 0;
 
-  Lock lock() const { return {object, semaphores}; }
   bool may_lock() const { return move == Move::Take || move == Move::Exclude; }
   bool unlocks(const SyncCall& earlier) const {
     return key == earlier.key && earlier.may_lock() &&

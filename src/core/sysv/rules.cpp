@@ -212,15 +212,16 @@ std::optional<SyncCall> as_sync_call(const Subject& subject, const Request& requ
   bool lowers = false;
   bool raises = false;
   bool tests = false;
+  uint64_t numbers = 0;  // a bit for each, modulo 64
   call.undone = true;
   for (const SemOp& op : operate->ops) {
     (op.change < 0 ? lowers : op.change > 0 ? raises : tests) = true;
-    call.semaphores |= uint64_t{1} << (op.number % 64);
+    numbers |= uint64_t{1} << (op.number % 64);
     if (op.change == 0) continue;
     call.key += std::rotl((op.number + uint64_t{1}) * kSpread, op.number % 61) * kSpread;
     call.undone &= (op.flags & SEM_UNDO) != 0;
   }
-  if (!lowers && !raises) call.key ^= call.semaphores * kSpread;
+  if (!lowers && !raises) call.key ^= numbers * kSpread;
   if (lowers != raises)
     call.move = lowers ? SyncCall::Move::Take : tests ? SyncCall::Move::Exclude : SyncCall::Move::Give;
   return call;

@@ -14,7 +14,7 @@ struct BothKinds : testing::Test {
   Saving call(SyncCall::Move move) {
     Cache& cache = cluster.nodes[0].cache;
     bool saved = false;
-    const Saving saving = cache.begin_call({1, 1, 1, 1, 1, move, true, true}, [&] { saved = true; });
+    const Saving saving = cache.begin_call({1, 1, 1, 1, move, true, true}, [&] { saved = true; });
     EXPECT_TRUE(saving == Saving::None || cluster.run_until([&] { return saved; }));
     cache.end_call(1, true);
     return saving;

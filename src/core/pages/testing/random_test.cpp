@@ -112,13 +112,8 @@ class Trial {
     };
     thread.calling = true;
     // Now and then the pages of a lock are taken without it.
-    const SyncCall made{.thread = id,
-                        .process = id,
-                        .object = 1,
-                        .key = 1 + id % 7 / 6,
-                        .semaphores = 1,
-                        .move = move,
-                        .releases = true};
+    const SyncCall made{
+        .thread = id, .process = id, .object = 1, .key = 1 + id % 7 / 6, .move = move, .releases = true};
     if (cluster_.nodes[thread.node].cache.begin_call(made, finish) == Saving::None) finish();
   }
 

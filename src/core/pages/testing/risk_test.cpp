@@ -83,7 +83,6 @@ TEST_F(PagesAtRisk, ALocksPagesReachAtMostAnEighthBeyondWhatWasWritten) {
                      .process = thread,
                      .object = 1,
                      .key = 1,
-                     .semaphores = 1,
                      .move = move,
                      .releases = move == Give,
                      .undone = true});
@@ -210,7 +209,6 @@ struct WithoutStrictSaves : testing::Test {
                      .process = 1,
                      .object = key,
                      .key = key,
-                     .semaphores = 1,
                      .move = move,
                      .releases = move != SyncCall::Move::Other,
                      .undone = true});

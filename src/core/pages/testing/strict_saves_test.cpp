@@ -57,7 +57,6 @@ class Habits {
                          .process = process,
                          .object = 1,
                          .key = 1,
-                         .semaphores = 1,
                          .move = move,
                          .releases = true,
                          .undone = true});

@@ -16,10 +16,8 @@ struct PageWaits : testing::Test {
   }
 
   void operate(size_t node, SyncCall::Move move) {
-    cluster.call(
-        node,
-        {.thread = 1, .process = 1, .object = 7, .key = 7, .semaphores = 1, .move = move, .releases = true},
-        300us);
+    cluster.call(node, {.thread = 1, .process = 1, .object = 7, .key = 7, .move = move, .releases = true},
+                 300us);
   }
 
   uint64_t total(uint64_t CacheStats::* counter) {
