@@ -127,8 +127,9 @@ struct EndUndo {
   UndoList list = 0;
   int32_t pid = 0;
   bool deferred = false;  // the sets that it would change only wait, until the same comes without this
+  bool is_seen = false;   // already, so a late answer would hide nothing
 
-  KS_FIELDS(call, list, pid, deferred)
+  KS_FIELDS(call, list, pid, deferred, is_seen)
 };
 
 // To the quota server. The first tally is that of the new object's home; after a recount the others follow.

@@ -537,7 +537,7 @@ void Caller::end_undo_list(UndoList list, int32_t pid, std::function<void()> und
   if (found == lists_.end() || found->second.end) return undone ? undone() : void();
   if (KS_PLANTED_BUG("late-call") && undone && found->second.calls > 0) std::exchange(undone, nullptr)();
   if (found->second.calls > 0) leave_harmless_calls(list);
-  found->second.end = {++last_id_, list, pid};
+  found->second.end = {.call = ++last_id_, .list = list, .pid = pid, .is_seen = !undone};
   const std::vector<CallId> calls =
       found->second.calls == 0 ? std::vector<CallId>()
                                : calls_where([&](const Pending& pending) { return pending.list == list; });

@@ -69,7 +69,7 @@ class ObjectTable {
       entry.enqueue(undo, context);
       drain(entry, context);
     });
-    confirm_end(undo, end.call, context);
+    end.is_seen ? confirm({from, end.call, 0, true}, context) : confirm_end(undo, end.call, context);
   }
 
   void hear(const Origin& from, const Recounted& answer, const StepContext& context) {

@@ -76,8 +76,7 @@ TEST_F(Suspects, ACrashedHoldersUndoGoesBeforeThatOfALaterExitThatIsNotHeld) {
     crash(crashed);
     c.exit(giver);
     c.settle();
-    for (int i = 0; i < 2; ++i) c.node(2).caller.age();
-    EXPECT_TRUE(c.node(2).caller.settled());  // its node's other calls do not wait for the lease
+    EXPECT_TRUE(c.node(2).caller.settled());  // its node's other calls do not wait
     declare(crashed, Standing::Expelled);
     EXPECT_EQ(semctl(GETVAL).value(), 0);
   }
