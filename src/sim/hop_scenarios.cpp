@@ -211,7 +211,8 @@ void hand_over_takes_four_hops(Simulation& sim) {
   const Stage::Answer woken = s.begin(sleeper, lock);
   sim.run_for(5 * kHop);
   s.begin(waker, operate(set, op(0, 1)));
-  s.expect(s.hops_of([&] { s.finish(woken); }) <= 1 + copies);
+  const int64_t to_newcomer = s.hops_of([&] { s.expect(s.finish(woken).value == 0); });
+  s.expect(to_newcomer >= 3 && to_newcomer <= 1 + copies);
 }
 
 void private_objects_start_near_and_end_up_even(Simulation& sim) {
