@@ -11,6 +11,7 @@
 //   group     permissions go by the group of setfsgid, and ownership does not
 //   jail      a daemon changes its root, closes every descriptor and changes its user
 //   place     a sleeper keeps its place through signals that it ignores
+//   socket    and through another thread's first time-out on a socket, at which Keyspan's tracer stops it
 
 #include <errno.h>
 #include <fcntl.h>
@@ -27,6 +28,7 @@
 #include <sys/resource.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
+#include <sys/socket.h>
 #include <sys/time.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -249,6 +251,25 @@ static void place(void) {
     REQUIRE(change(0, 1) == 0 && wait(&status) == sleepers[i] && status == 0);
 }
 
+static void* take_and_pass_on(void* unused) {
+  REQUIRE(change(0, -1) == 0 && change(1, 1) == 0 && change(0, 1) == 0);
+  return unused;
+}
+
+static void time_a_socket(void) {
+  pthread_t first;
+  REQUIRE(pthread_create(&first, NULL, take_and_pass_on, NULL) == 0);
+  await_sleepers(1);
+  if (start_child() == 0) _exit(change(0, -1) != 0 || semctl(set, 1, GETVAL) != 1);
+  await_sleepers(2);
+  const struct timeval patience = {1, 0};
+  REQUIRE(setsockopt(socket(AF_UNIX, SOCK_STREAM, 0), SOL_SOCKET, SO_RCVTIMEO, &patience, sizeof patience) ==
+          0);
+  for (int round = 0; round < 20; ++round, usleep(1000)) REQUIRE(semctl(set, 0, GETNCNT) == 2);
+  int status = 0;
+  REQUIRE(change(0, 1) == 0 && wait(&status) > 0 && status == 0);
+}
+
 int main(int argc, char** words) {
   static const struct {
     const char* name;
@@ -256,7 +277,7 @@ int main(int argc, char** words) {
   } kCases[] = {{"jump", jump},       {"nested", nested},   {"fork", fork_in_handler},
                 {"context", context}, {"pending", pending}, {"group", group},
                 {"jail", jail},       {"place", place},     {"large", large},
-                {"shared", shared},   {"cancel", cancel}};
+                {"shared", shared},   {"cancel", cancel},   {"socket", time_a_socket}};
   set = semget(IPC_PRIVATE, 2, 0600);
   for (size_t i = 0; argc == 2 && i < sizeof kCases / sizeof *kCases; ++i) {
     if (strcmp(words[1], kCases[i].name) != 0) continue;

@@ -13,7 +13,7 @@ from support import program_of, state
 from test_ends import VICTIM, Puppet, machines, taking, world  # noqa: F401 (fixtures)
 
 HELD = BIN.parent / "tests/clients/held"
-every_case = pytest.mark.parametrize("case", ["jump", "nested", "fork", "context", "pending", "group", "jail", "place"])
+every_case = pytest.mark.parametrize("case", ["jump", "nested", "fork", "context", "pending", "group", "jail", "place", "socket"])
 on_a_cluster = pytest.mark.parametrize("machines", ["long lease"], indirect=True)
 
 

@@ -116,7 +116,7 @@ def test_it_sees_a_zero_before_a_removal(world, sleep_in):
     assert sleeper.result() == "done"
 
 
-@pytest.mark.parametrize("number", [signal.SIGUSR1, signal.SIGUSR2, signal.SIGALRM, signal.SIGKILL], ids=lambda number: number.name)
+@pytest.mark.parametrize("number", [signal.SIGUSR1, signal.SIGUSR2, signal.SIGALRM, signal.SIGSTOP, signal.SIGKILL], ids=lambda number: number.name)
 def test_its_turn_passes_on_if_its_thread_goes_elsewhere(world, sleep_in, number):
     first, give = line_up(world, sleep_in, "value")
     assert world.observer(f"semctl({first.id}, GETNCNT)") == 2

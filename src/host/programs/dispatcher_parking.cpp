@@ -88,6 +88,7 @@ void Dispatcher::review_parked() {
 void Dispatcher::review_parked(Thread& thread) {
   if (thread.call->interrupted) return;
   if (const Disturbance why = find_disturbance(thread.host_tid); halts(why)) return withdraw(thread, why);
+  if (job_control_of(thread.host_tid).is_stopped) return withdraw(thread, Disturbance::Stop);
   if (has_strayed(thread)) withdraw(thread, Disturbance::Trap);
 }
 

@@ -1,9 +1,16 @@
 #include "programs/disturbance.h"
 
+#include "abi/entry_protocol.h"
+#include "os/proc.h"
 #include "programs/proc.h"
 #include "programs/stamp.h"
 
 namespace keyspan::programs {
+namespace {
+
+bool is_keyspans(pid_t tracer) { return os::read_proc(tracer, "comm").starts_with(warden::kTracerName); }
+
+}  // namespace
 
 Disturbance find_disturbance(pid_t host_tid) {
   const proc::DueSignals due = proc::due_signals(host_tid);
@@ -12,8 +19,8 @@ Disturbance find_disturbance(pid_t host_tid) {
   const JobControl control = job_control_of(host_tid);  // second, since another thread may take the signal
   if (due.stopping != 0 || control.stop) return Disturbance::Stop;
   if (control.freeze) return Disturbance::Freeze;
-  if (control.trap) return Disturbance::Trap;
-  return due.is_traced ? Disturbance::Ignored : Disturbance::Unknown;
+  if (control.trap && !is_keyspans(due.tracer)) return Disturbance::Trap;
+  return due.tracer != 0 ? Disturbance::Ignored : Disturbance::Unknown;
 }
 
 }  // namespace keyspan::programs

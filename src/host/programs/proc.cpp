@@ -111,10 +111,12 @@ DueSignals due_signals(pid_t tid) {
   const uint64_t by_default = due & ~(handled | signals("\nSigIgn:") | kIgnored);
   // The kernel spares a pid namespace's first process.
   const bool is_spared = absl::EndsWith(field_of(text, "\nNStgid:"), "\t1");
+  pid_t tracer = 0;
+  std::ignore = absl::SimpleAtoi(field_of(text, "\nTracerPid:"), &tracer);
   return {.fatal = is_spared ? 0 : by_default & ~kStops,
           .handled = handled,
           .stopping = by_default & kStops,
-          .is_traced = field_of(text, "\nTracerPid:") != "\t0",
+          .tracer = tracer,
           .catchable = signals("\nSigCgt:") & ~signals("\nSigBlk:")};
 }
 

@@ -37,7 +37,7 @@ struct DueSignals {
   uint64_t fatal = 0;  // unless a handler runs first
   uint64_t handled = 0;
   uint64_t stopping = 0;
-  bool is_traced = false;  // then ignored ones wake it too
+  pid_t tracer = 0;        // if it has one, ignored ones wake it too
   uint64_t catchable = 0;  // those that would run a handler if they were due
 };
 DueSignals due_signals(pid_t tid);

@@ -71,9 +71,13 @@ Time CredentialStamp::alarm(Time now) const {
 }
 
 JobControl job_control_of(pid_t host_tid) {
-  constexpr int kStopPending = 17, kTrapStop = 19, kTrapFreeze = 23;  // in linux/sched/jobctl.h
+  // From linux/sched/jobctl.h.
+  constexpr int kStopPending = 17, kTrapStop = 19, kListening = 22, kTrapFreeze = 23, kStopped = 26;
   const auto has = [bits = examine(host_tid).job_control](int bit) { return (bits >> bit & 1) != 0; };
-  return {.stop = has(kStopPending), .trap = has(kTrapStop), .freeze = has(kTrapFreeze)};
+  return {.stop = has(kStopPending),
+          .trap = has(kTrapStop),
+          .freeze = has(kTrapFreeze),
+          .is_stopped = has(kStopped) || has(kListening)};
 }
 
 }  // namespace keyspan::programs

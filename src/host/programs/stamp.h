@@ -43,9 +43,10 @@ class CredentialStamp {
 
 // What a thread is to do on its way out of the kernel, which /proc does not show.
 struct JobControl {
-  bool stop = false;    // with the rest of its process
-  bool trap = false;    // for its tracer
-  bool freeze = false;  // by cgroup v2
+  bool stop = false;        // with the rest of its process
+  bool trap = false;        // for its tracer
+  bool freeze = false;      // by cgroup v2
+  bool is_stopped = false;  // until a SIGCONT, even if it is traced
 };
 JobControl job_control_of(pid_t host_tid);
 
