@@ -218,6 +218,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [blocked-hides-own](bugs/blocked-hides-own.md) | `keyspan blocked` hid a user's own sleeping process |
 | [blocked-misreads-msgrcv](bugs/blocked-misreads-msgrcv.md) | `keyspan blocked` showed a MSG_EXCEPT receiver as waiting for the type that it refuses |
 | [call-backlog-expels](bugs/call-backlog-expels.md) | A backlog of costly calls got a healthy node expelled |
+| [call-outruns-signal](bugs/call-outruns-signal.md) | A call on its way takes what was posted after its thread's signal |
 | [cancel-loses-message](bugs/cancel-loses-message.md) | A cancelled thread loses the message that it was receiving |
 | [capacity-after-restarts](bugs/capacity-after-restarts.md) | After a rolling restart, a segment that had fitted gave SIGBUS |
 | [claimed-name-dead-for-ever](bugs/claimed-name-dead-for-ever.md) | A semaphore's name was refused for ever after its node restarted |
@@ -387,6 +388,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [nattch-after-mprotect](bugs/nattch-after-mprotect.md) | shm_nattch forgets pieces that Linux keeps apart |
 | [inexact-statistics](bugs/inexact-statistics.md) | Attempts at exact shm_nattch, shm_lpid and shm_rss |
 | [late-crash-passes-end](bugs/late-crash-passes-end.md) | A crashed machine's undo went before an end that had been seen earlier |
+| [parked-sleeper-loses-place](bugs/parked-sleeper-loses-place.md) | A sleeper lost its turn just after a signal that it ignored |
 | [script-misses-listing](bugs/script-misses-listing.md) | Scripts could not open /proc/sysvipc |
 | [nested-run-kills-server](bugs/nested-run-kills-server.md) | Ending a nested run as it started killed earlier runs' programs |
 | [new-advice](bugs/new-advice.md) | Newer advice removed nothing, or never returned |
@@ -495,6 +497,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [spin-lock-out-of-order](bugs/spin-lock-out-of-order.md) | A spin lock behind a global pointer no longer passed in order |
 | [spread-output](bugs/spread-output.md) | A spread worker's output came late, torn or not at all |
 | [stack-flag-fools-proof](bugs/stack-flag-fools-proof.md) | A stop flag on the stack was taken for a constant, so a crash lost pages that a loop never reached |
+| [steered-loop-risks-pages](bugs/steered-loop-risks-pages.md) | A loop that another process cuts short leaves unwritten pages at risk |
 | [summaries-trusted-too-much](bugs/summaries-trusted-too-much.md) | Summaries of loops assumed what legal C can break, and a crash lost released pages |
 | [stale-after-accept-loss](bugs/stale-after-accept-loss.md) | A node that was behind with the map read old data after a recovery |
 | [stale-call-follows-claim](bugs/stale-call-follows-claim.md) | A slow agent carried out a stopped thread's call |

@@ -27,7 +27,7 @@ The two `test_an_alarmed_call_*` in `tests/clients/test_held_calls.py` show it.
 
 A call lives for at least 5 ms, which made the gap several times as long as in 0.5.0. A shorter life for all calls would send many twice under load. So the BPF program that checks credentials also reads when the process's `alarm` is due,
 and the call's life ends one usual round trip after that. A process that has a timer from `timer_create` counts as always due, since walking those depends on the kernel's version. `Expiries.ACallOutlivesItsAlarmByOnlyARoundTrip` shows it.
-A handled signal that another process sends has no time that the node could know beforehand, and keeps the longer gap.
+A handled signal that another process sends has no time that the node could know beforehand, and [keeps the longer gap](call-outruns-signal.md).
 
 ## What is left
 A call that arrives before it expires takes what is there, even if its alarm fires on the way. Linux would have returned before the alarm. Here a handler that jumps skips the result, as it did in 0.5.0.

@@ -6,7 +6,9 @@
 
 **Fix.** The shim starts again when its socket turns out to be closed. The agent already takes back an attach whose connection has gone.
 
-**What is left.** If the closing thread at once opens another file under the same number, the shim can use and close that file, as libc would in `fopen` or `dlopen`. A thread's first call is not repeated either.
+A thread's first call is repeated in the same way. It also receives two descriptors, and starts again if either was closed before it had mapped them. One of them can get the number of the socket that was just closed, so the shim does not close that number again.
+
+**What is left.** If the closing thread at once opens another file under the same number, the shim can use and close that file, as libc would in `fopen` or `dlopen`.
 The [reference](../../docs/reference.md) says so. Wrapping `close` was rejected, since it would stop a static program at each one.
 
 **Test.** `test_calls_outlast_a_thread_that_keeps_closing_every_descriptor` in `clients.held_calls`.

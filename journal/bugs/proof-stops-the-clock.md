@@ -21,4 +21,4 @@ The kernel says whether it is alone: it has no sibling, no io_uring, no AIO cont
 
 `moved.c` and `awaited.c` failed before this change. Only AIO has a test; io_uring and devices have none.
 
-A debugger or `process_vm_writev` needs nothing set up beforehand, so no rule can see it coming. Trusting no memory at all would not help, since a debugger can set registers too. The manual says so.
+A debugger or `process_vm_writev` needs nothing set up beforehand, so no rule can see it coming. Trusting no memory at all would not help, since a debugger can set registers too. That [stays open](steered-loop-risks-pages.md).

@@ -14,3 +14,6 @@ Handing a signal back needs a guard on every handler, even one that was set befo
 
 **What is left,** as `attach-steals-mains-signal`. `shmat`, `shmdt` and a thread's first call take several steps, between which a handler must not run, so they still block signals. A program avoids it by blocking those
 signals in its workers. `test_an_attach_takes_no_signal_that_is_due_in_the_first_thread` is expected to fail.
+
+A second reading found no small fix. Every system call by which a thread unblocks a signal also looks at the process's queue, `rt_sigreturn` and `ppoll` included. So these calls would have to block nothing, and either
+survive a handler's jump between any two steps or put a guard on every handler. On Linux, glibc's `pthread_create` and `posix_spawn` block and unblock signals in the same way.

@@ -33,7 +33,7 @@ init decides, and the server is on every call's path.
 - **The interrupt gives no reason,** and comes once for each ioctl. The agent reads the pending signals from `/proc`, and the pending stop, trap or freeze through BPF.
 - **Linux would not have woken some sleepers:** at the node's own freeze, or for a signal that a traced program ignores. Withdrawing such a call would lose its place. Holding on
   would leave it deaf to signals, and in state D. So once its home confirms that it sleeps, the agent has the kernel restart the ioctl, and the call is *parked* for those
-  microseconds. A parked call takes no offer. If a handler slips in, the shim comes back to settle the call before it returns.
+  microseconds. An offer [waits for its return](../bugs/parked-sleeper-loses-place.md). If a handler slips in, the shim comes back to settle the call before it returns.
 - **An offer may be younger than a signal.** A thread with a handler due still [refuses it once](../bugs/alarm-jump-loses-message.md). A killed or stopped one takes it, since nobody has
   seen that yet. So a sleeper keeps what it was served, whoever kills it, and the *truces* that `kill`, `exit` and `exec` used to call are gone. A `kill` that ends or stops
   its target waits for that target's calls instead.

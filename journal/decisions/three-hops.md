@@ -105,6 +105,6 @@ and 14 of 100 seeds catch an end that is shown too early. The twin test no longe
 ## What is left
 - An alarm that fires within a call's life can still be followed by a take, and a handler that jumps then loses it. That gap grew from one round trip to a few, and has been [narrowed again](../bugs/alarm-jump-loses-message.md#a-call-that-is-still-on-its-way).
 - An `exec` with no exit word can set `shm_lpid` after a `shmat` that followed it within a millisecond, or during a cut. That is in the row `inexact-statistics`.
-- A sleeper is [parked](held-calls.md) for microseconds at a thaw. One that is stopped from outside just then stays in `GETNCNT` for a second. That is the row `stopped-sleeper-is-counted`.
+- A sleeper is [parked](held-calls.md) for microseconds at a thaw. One that is stopped from outside just then stays in `GETNCNT` for a tenth of a second. That is the row `stopped-sleeper-is-counted`.
   Withdrawing the call instead would cost every sleeper its place, and asking its node would bring back inquiries.
 - A head moves to a caller that has about ten answered commands in 0.4 s. `test_patterns_under_random_faults` once waited for such a move in vain, with a dozen cores' worth of tests on four. We guess that its calls were too few.

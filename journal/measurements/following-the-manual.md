@@ -22,8 +22,8 @@ The same tester then compared these with the tests that they replaced.
 |---|---|
 | `inquiries_test.py` | It is stricter. A dead holder may be counted only until its node is suspected, and only if its agent is gone. |
 | a stop during `shmat` | It now demands the hold, but tried only a process's second attach of a segment. The first is tried again. It also failed about 1 run in 8, when the stop came while the pager was still preparing the attach. In 23 such stops, no attach was counted. The test now demands that, and goes on until a stop meets the hold. |
-| `ACrashedHoldersUndoGoesBeforeThatOfALaterExit` | Its exit became a held one, which never delays the node's other calls, so its check of that could no longer fail. A new case has the exit that is not held. That one does now delay them, until it is overdue, and the case allows that much. |
-| `hand-over-takes-four-hops` | It allows a hop more for a lock whose sleeper has long been silent, [by design](../decisions/dead-sleepers.md). The old bound holds for a new sleeper. |
+| `ACrashedHoldersUndoGoesBeforeThatOfALaterExit` | Its exit became a held one, which never delays the node's other calls, so its check of that could no longer fail. A new case has the exit that is not held. That one delayed them until it was overdue, and the case allowed that much. Such an end is now confirmed at once, and the case allows no delay. |
+| `hand-over-takes-four-hops` | It allows a hop more for a lock whose sleeper has long been silent, [by design](../decisions/dead-sleepers.md). The old bound holds for a new sleeper. A second model reader found that its result was no longer checked, and restored that. |
 | `firm-offer-to-a-dead-node-is-taken-back` | It is stricter. Its old case went to `lock-passes-a-dead-sleeper` with a tighter deadline, but without the final value, which is checked again. |
 | `CallsOnASlowNetworkGetThroughAndSoonGoOnlyOnce` | The old case keeps its bound. Only the new one, with an alarm, has a looser one. |
 | `ignored_signals_disturb_no_thread` | Starting the signals later was right. But the cue was a `semop`, so the main thread's first call no longer met them. The cue is now a socket. |

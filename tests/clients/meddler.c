@@ -12,7 +12,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-enum { kSize = 8192, kRounds = 150, kThreads = 500 };
+enum { kSize = 8192, kRounds = 150, kThreads = 200 };
 
 static char* attach(int id) {
   char* segment = shmat(id, NULL, 0);

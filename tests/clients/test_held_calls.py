@@ -10,7 +10,8 @@ from pathlib import Path
 import pytest
 from localcluster import BIN, BareKernel, LocalCluster, eventually, run_checked
 from support import program_of, state
-from test_ends import VICTIM, Puppet, machines, taking, world  # noqa: F401 (fixtures)
+from test_ends import VICTIM, Puppet, World, machines, taking, world  # noqa: F401 (fixtures)
+from weather import Weather
 
 HELD = BIN.parent / "tests/clients/held"
 every_case = pytest.mark.parametrize("case", ["jump", "nested", "fork", "context", "pending", "group", "jail", "place", "socket"])
@@ -139,6 +140,24 @@ def test_an_alarmed_call_leaves_what_is_posted_later_while_its_agent_is_stalled(
         world.machines.drill("resume", VICTIM)
     assert world.victim.result() == "ended"
     assert world.observer(left) == 0
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: call-outruns-signal")
+def test_a_signalled_call_leaves_what_is_posted_later_on_a_slow_network(tmp_path):
+    (tmp_path / "config.toml").write_text("lease_ms = 10000\n")
+    with LocalCluster(4, ["--config", tmp_path / "config.toml"]) as slow:
+        world = World(slow, tmp_path)
+        take, give, left = taking(world, "value")
+        world.victim(f"leave_on({int(signal.SIGUSR1)})")
+        with Weather(slow, "--delay-ms", 60, source=slow.ask_agent(0, "status")["nodes"][VICTIM]["address"].partition(":")[0]):
+            for _ in range(5):  # so that its node expects calls to be slow
+                world.victim(left)
+            world.victim.begin(take)
+            world.victim.await_call()
+            slow.ask_agent(VICTIM, "activity")
+            world.victim.signal(signal.SIGUSR1)
+            assert (world.observer(give), world.victim.result()) == (0, "ended")
+        assert world.observer(left) == 0
 
 
 @on_a_cluster

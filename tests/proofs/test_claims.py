@@ -42,3 +42,8 @@ def test_a_random_program_writes_what_is_claimed(seed, tmp_path):
     (tmp_path / "random.c").write_text(program(random.Random(seed)))
     subprocess.run([*WAYS[seed % len(WAYS)].split(), "-w", "-fwrapv", "random.c", "-o", "random", "-lm"], cwd=tmp_path, check=True)
     assert judge([tmp_path / "random"], every=60)["claims"] > 100
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: steered-loop-risks-pages")
+def test_a_loop_that_another_process_cuts_short_writes_what_is_claimed(tmp_path):
+    judge([build("steered.c", "-O2", tmp_path), 3, 1501, 3000])

@@ -1,0 +1,11 @@
+# A loop that another process cuts short leaves unwritten pages at risk
+
+This is open, as `steered-loop-risks-pages`.
+
+**The problem.** A node takes the right to write the pages that a thread is bound to write. A debugger or `process_vm_writev` can then change the loop's bound. Until those rights go back, within 200 ms, a crash loses pages that nobody wrote.
+The guarantees excuse only a signal and a failed read, so this breaks them. It came up in [the list of what can change private memory](proof-stops-the-clock.md#the-same-kind-again).
+
+**Why it stays.** Neither way needs anything set up before the proof, so no proof can rule it out. Trusting only registers would lose the proofs of unoptimized code, and a debugger can set registers too.
+Giving the rights back first would need a hook in the writer, which may run outside Keyspan.
+
+**Test.** `test_a_loop_that_another_process_cuts_short_writes_what_is_claimed` in `proofs.claims` is expected to fail. It shows the wrong claim, and does not crash a node.
