@@ -191,6 +191,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [The customer's load with servers and real locks](measurements/requests-and-locks.md)
 - [The floor of a held call](measurements/floor-of-a-held-call.md)
 - [4,000 processes on 8 nodes](measurements/thousands-of-processes.md)
+- [Where CI's time went](measurements/time-of-ci.md)
 - [Following the manual into the code](measurements/following-the-manual.md)
 - [Checking the promises after the holds](measurements/checking-the-holds.md)
 - [Checking the promises without inquiries](measurements/checking-three-hops.md)
@@ -314,6 +315,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [futex-wakes-expel](bugs/futex-wakes-expel.md) | A burst of futex wakes got another node expelled |
 | [get-never-refused](bugs/get-never-refused.md) | A creation over the limit was neither granted nor refused |
 | [getppid-diverts-signals](bugs/getppid-diverts-signals.md) | A thread that polled `getppid` lost its signals to other threads |
+| [given-up-write-loses-page](bugs/given-up-write-loses-page.md) | A fault test forgot the writes that its own alarm breaks off |
 | [gprof-gives-eintr](bugs/gprof-gives-eintr.md) | A profiled program's `semop` gave EINTR |
 | [group-signal-lost-at-start](bugs/group-signal-lost-at-start.md) | A signal for the process group was lost while keyspan run started |
 | [handler-runs-inside-call](bugs/handler-runs-inside-call.md) | A handler ran inside a call, which then never returned |

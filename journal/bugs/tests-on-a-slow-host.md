@@ -11,3 +11,5 @@ Three of the four had only run into a time limit that was meant to end a hang. T
 **Wrong guess.** That the loop of mounts in `clients.identities` slowed the others. The same eight suites together, on a quiet host, took their usual time.
 
 **Another chance failure,** in the next run: `segments.locks_add_up_to_the_limit` got ENOMEM on the bare kernel. The dynamic and the static suite ran in step as one user, whose locked segments the kernel adds up over all IPC namespaces. They now take turns.
+
+**A limit that stays.** Before its first fault, `test_patterns_in_bad_weather` waits 90 s for a head to move. A head moves only to a caller whose lead cannot be chance, which there takes about 60 calls a second. With seven suites on six cores, and a real-time task taking a quarter of each, the callers made about 30, and the wait timed out. The test normally has four cores to itself, and was left as it is.
