@@ -72,7 +72,7 @@ No speed work was done for 0.5.0. Times have benchmarks and no tests, so the row
 | KC8 | A node that only UDP reaches is expelled, again and again | Outside | The requirements include TCP, and expulsion is the promised result. It [now comes once](walled-node-gets-shards.md) for such a node, but still repeats for two that no third can join. |
 | KC9 | Programs freeze while most of the council is down | No fix is possible | The rest cannot tell that from a cut, behind which the majority goes on. |
 | KC10 | A dead holder's plain lock stays held | Outside | It does on Linux too. A spinner that is given its lock just after its crash might as well have crashed 20 ms later. |
-| KC11 | No run has finished on 1,000 machines | Not yet tried | None were at hand. The README's limits say so. |
+| KC11 | No run has finished on 1,000 machines | Fixed | [Both storms finished](../measurements/1000-machines.md). |
 | KC12 | A large shard takes no calls while it is copied | Not yet tried | It is time alone. |
 | KC13 | The agent's loop stalls behind large processes | Not yet tried | What is left is time alone. Stalls at [`exec`](exec-deadlock.md), [exits](exit-many-attachments.md) and [removals](remove-large-segments.md) expelled nodes, and are fixed. |
 | KC14 | Seqlock readers stall for 0.3 s on busy cores | Not yet tried | It is time alone. |

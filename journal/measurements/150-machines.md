@@ -133,7 +133,3 @@ A mixer's lock may have been held by the dead machine, so this run does not show
 ## Mistakes
 
 The first rehearsal started no program. I had put the libraries in `LD_LIBRARY_PATH`, which does not reach `keyspan-enter`.
-
-## Not run
-
-1,000 machines. `open-storm` with 2,400 processes has [not yet been seen to finish on 400 local nodes](before-1000-machines.md), and that comes first.

@@ -76,4 +76,4 @@ The clocks were up to 169 ms apart, and drifted by up to 9.5 ms in five minutes.
 
 ## What is open
 - The fixes for missing paths, and for [the stall while a segment is freed](../decisions/freeing-large-segments.md), have not run on separate machines.
-- No creation storm has finished on 1,000 machines.
+- No creation storm had finished on 1,000 machines. [A later run](1000-machines.md) did.
