@@ -27,7 +27,7 @@ The agents rested for 60 s before the first job. **Six to ten machines at a time
 | `attach-storm` | 1.26 s, or 570 *r* | 500 *r*: **missed** |
 | `calls --variant barrier` | **no figure**: I gave it 40 s, and its calls were still flowing then | 20 *r* a round |
 
-The first storm is nine times slower than its repetition. Node 0 had made all its gets within 10 s, and one get elsewhere took 16.6 s. In that half minute the agents logged 4,200 new detours, most of all to the machines with missing paths, and only ten in the next four minutes.
+The first storm is nine times slower than its repetition. Node 0 had made all its gets within 10 s, and one get elsewhere took 16.6 s. In those 40 s the agents logged 4,300 new detours, most of all to the machines with missing paths, and only 11 in the next three minutes.
 So the likely cost is finding those paths missing. Meeting peers after joining opens the paths that work, but it did not leave a detour ready for those that do not. The simulator's `--patchy` runs had no storm in them, so they could not show this.
 
 The median agent used 9% of its core in `open-storm`, and its memory peaked at 41 MB. The largest took 153 MB. `ipcs` was not timed.
