@@ -425,6 +425,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [prolog-lost-at-expulsion](bugs/prolog-lost-at-expulsion.md) | A prolog that began early in a cut left its job with no space |
 | [prolog-misses-joining-node](bugs/prolog-misses-joining-node.md) | Slurm's prolog gave up on a node that was joining or frozen |
 | [proof-stops-the-clock](bugs/proof-stops-the-clock.md) | A proof took the clock for a constant, and a crash lost released pages |
+| [queue-outgrows-its-nodes](bugs/queue-outgrows-its-nodes.md) | A quota's room was not where, or when, a job needed it |
 | [quota-reuse-hangs](bugs/quota-reuse-hangs.md) | A call over its quota hung instead of failing |
 | [rack-return-sigbus](bugs/rack-return-sigbus.md) | A rack's return killed a job on the other rack with SIGBUS |
 | [rack-stop-forgets-turn](bugs/rack-stop-forgets-turn.md) | Stopping the leader's rack still gave SIGBUS to a job on the other |

@@ -4,6 +4,7 @@ import contextlib
 import json
 import socket
 import struct
+import subprocess
 import sys
 
 import pytest
@@ -167,6 +168,26 @@ def test_a_segment_over_the_quota_gets_an_answer_after_another_was_removed(site,
         site.run("steps", 0, ["ipcrm", "--all"])
         assert site.run("steps", node, [BIN / "memory_hog", "fill", 1, 24 * PAGES_PER_MB, 1]).stdout == "0 ENOMEM\n"
     fill(site, "steps", 1, 20)
+
+
+def test_a_quota_waits_for_the_memory_of_a_removed_space(site, emptied):
+    fill(site, "last", 1, 100)
+    with site.start("last", 1, ["perl", "-MIPC::SysV=shmat", "-le", "$| = 1; print defined shmat(shmget(1, 0, 0), undef, 0); <STDIN>"]) as holder:
+        assert read_line(holder.stdout).strip() == "1"
+        site.space("remove", "last")
+        with subprocess.Popen(site.words("space", 2, "create", "next", "--memory", "100M")) as creator:
+            eventually(lambda: creator.poll() is not None or "next" in site.listed())
+            holder.stdin.close()
+    assert creator.returncode == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: queue-outgrows-its-nodes")
+def test_one_queue_can_hold_a_whole_quota(tmp_path):
+    (tmp_path / "small.toml").write_text("memory_mb = 256\n")
+    for site in open_site(5, "--config", tmp_path / "small.toml"):
+        eventually(lambda: site.space("create", "long", "--memory", "200M", "--limit", "msgmax=1M,msgmnb=200M", check=False).returncode == 0)
+        send = "$queue = msgget(0, 0600); print scalar grep { msgsnd($queue, pack('q', 1) . 'x' x 1e6, 0) } 1 .. 200"
+        assert site.perl("long", 0, send) == "200"
 
 
 def test_a_drain_begins_only_if_the_quotas_still_fit(tmp_path):

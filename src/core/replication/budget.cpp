@@ -93,9 +93,15 @@ void Budget::set_quotas(const Quotas& quotas) {
   for (const auto& [space, quota] : quotas_) unspent_ += unspent_of(space);
 }
 
+uint64_t Budget::largest_quota_among(std::span<const KeySpaceId> living, SpaceTag space) const {
+  int64_t load = 0;
+  for (const KeySpaceId each : living) load += used_by(each) + used_by(undo_tag_of(each));
+  return largest_quota_at(load, space);
+}
+
 // Quotas may take as much as a lone user.
-uint64_t Budget::largest_quota(SpaceTag space) const {
-  const int64_t others = load() + unspent_ - used_by(space) - unspent_of(space);
+uint64_t Budget::largest_quota_at(int64_t load, SpaceTag space) const {
+  const int64_t others = load + unspent_ - used_by(space) - unspent_of(space);
   const int64_t room = std::max<int64_t>(admission_limit() / (kTimesFree + 1) * kTimesFree - others, 0);
   return static_cast<uint64_t>(std::min(static_cast<double>(room) / part_held(), 0x1p62));
 }
@@ -183,7 +189,10 @@ Rationing Budget::rationing_at(int64_t load) const {
   }
   if (!rationing.any()) return rationing;
   for (const auto& [space, quota] : quotas_) {
-    rationing.exempt.push_back(space);
+    // A space whose objects crowd on this node must not take what is kept here for the other quotas.
+    const bool crowds =
+        static_cast<double>(used_by(space) - small) > kCrowded * static_cast<double>(quota) * part_held();
+    if (!(crowds && rationing.everyone)) rationing.exempt.push_back(space);
     // Its undo lists are judged as one more user, whatever their openers have elsewhere.
     if (used_by(undo_tag_of(space)) < most && load + unspent_ + small < hard_limit())
       rationing.exempt.push_back(undo_tag_of(space));

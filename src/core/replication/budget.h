@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <optional>
+#include <span>
 
 #include "base/time.h"
 #include "model/cluster_map.h"
@@ -39,7 +40,9 @@ class Budget {
   // Keeps room for this node's part of each key space's quota. A quota counts one copy, in the whole cluster.
   using Quotas = absl::btree_map<SpaceTag, int64_t>;
   void set_quotas(const Quotas& quotas);
-  uint64_t largest_quota(SpaceTag space) const;  // that fits beside the other quotas and all other use
+  // What fits beside the other quotas and all other use: now, or once only these spaces have memory here.
+  uint64_t largest_quota(SpaceTag space) const { return largest_quota_at(load(), space); }
+  uint64_t largest_quota_among(std::span<const KeySpaceId> living, SpaceTag space) const;
   int64_t used_by(SpaceTag space) const;
   int64_t kept_for_quotas() const { return unspent_; }
 
@@ -74,6 +77,7 @@ class Budget {
   int64_t least_cache() const;
   int64_t load() const;
   Rationing rationing_at(int64_t load) const;
+  uint64_t largest_quota_at(int64_t load, SpaceTag space) const;
   double part_held() const;  // of all that the cluster stores, counting one copy
   int64_t unspent_of(SpaceTag space) const;
   int survivors() const;

@@ -68,6 +68,16 @@ TEST(Budget, AQuotaCanBeSpentWhateverOthersHaveTaken) {
   EXPECT_TRUE(budget.rationing().bars(1));
 }
 
+TEST(Budget, EvenIfAnotherQuotaIsAllSpentOnThisNode) {
+  Budget budget = budget_in(map_of(20, 20));
+  const auto quota = static_cast<int64_t>(budget.largest_quota(7) / 2);
+  budget.set_quotas({{7, quota}, {8, quota}});
+  while (!budget.rationing().bars(account_of(1, 8))) budget.charge(account_of(1, 8), kMegabyte);
+  EXPECT_GT(budget.used(), quota / 10);
+  budget.charge(account_of(1, 7), quota / 10);
+  EXPECT_FALSE(budget.rationing().bars(account_of(1, 7)));
+}
+
 TEST(Budget, TheLargestUsersCopiesTakeNoRoomFromOthers) {
   Budget budget = budget_in(map_of(5, 5));
   grow_until_barred(budget, 1);

@@ -94,6 +94,7 @@ bool Agent::poll() {
   if (now >= leave_at_) loop_.stop();
   broadcast_.tick();
   if (snapshots_) snapshots_->tick();
+  if (space_watch_) space_watch_->tick();
   orphans_.poll(now);
   memory_watch_.poll(now);
   debris_.free_a_piece();
@@ -106,7 +107,8 @@ Time Agent::prepare_to_sleep() {
   if (incarnation_is_over_ || !debris_.empty()) return Time::min();
   return std::min({node_.next_deadline(), transport_.next_deadline(), broadcast_.next_deadline(),
                    orphans_.next_deadline(), council_names_.next_deadline(), check_leaving_at_, leave_at_,
-                   join_by_, serve_at_, snapshots_ ? snapshots_->next_deadline() : kNever});
+                   join_by_, serve_at_, snapshots_ ? snapshots_->next_deadline() : kNever,
+                   space_watch_ ? space_watch_->next_deadline() : kNever});
 }
 
 void Agent::announce_founding() {
@@ -116,7 +118,7 @@ void Agent::announce_founding() {
 
 void Agent::on_admitted(PidRange pids, Time lease_end) {
   unserved_ = pids;
-  space_watch_.emplace(node_, std::bind_front(&Agent::apply_limits, this));
+  space_watch_.emplace(loop_.clock(), node_, std::bind_front(&Agent::apply_limits, this));
   if (ending_ && !(hands_over() && node_.cache().has_unsaved_writes())) return;
   spdlog::info("admitted, with pids {} to {}", pids.first, pids.first + pids.count - 1);
   refusal_.clear();

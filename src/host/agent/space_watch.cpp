@@ -3,12 +3,23 @@
 #include "base/codec.h"
 
 namespace keyspan::agent {
+namespace {
+
+// A removed space keeps the segments that are still attached, so its memory may never come.
+constexpr Duration kFreeingPatience = 10s;
+constexpr Duration kFreeingCheck = 20ms;
+
+}  // namespace
+
+void SpaceWatch::tick() {
+  if (look_at_ == kNever || clock_.now() < look_at_) return;
+  look_at_ = room() < wanted_ && clock_.now() < wait_until_ ? clock_.now() + kFreeingCheck : kNever;
+  resume();
+}
 
 void SpaceWatch::resume() {
-  if (std::exchange(is_open_, true)) return;
-  const sysv::SpaceCall watch{.verb = sysv::SpaceCall::Verb::Watch,
-                              .number = version_,
-                              .room = node_.admission().budget().largest_quota(applicant_)};
+  if (look_at_ != kNever || std::exchange(is_open_, true)) return;
+  const sysv::SpaceCall watch{.verb = sysv::SpaceCall::Verb::Watch, .number = version_, .room = room()};
   node_.caller()->call({}, watch, *this);
 }
 
@@ -32,6 +43,12 @@ void SpaceWatch::on_result(sysv::CallId /*call*/, sysv::Result result) {
   }
   node_.set_quotas(quotas);
   on_change_();
+  wanted_ = bulletin->wanted;
+  if (room() < wanted_ &&
+      wanted_ <= node_.admission().budget().largest_quota_among(bulletin->living, applicant_)) {
+    look_at_ = clock_.now();
+    wait_until_ = look_at_ + kFreeingPatience;
+  }
   resume();
 }
 

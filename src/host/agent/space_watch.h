@@ -10,13 +10,16 @@ namespace keyspan::agent {
 class SpaceWatch final : sysv::Waiter {
  public:
   // The directory takes a change as made once `on_change` has returned.
-  SpaceWatch(node::Node& node, std::function<void()> on_change)
-      : node_(node), on_change_(std::move(on_change)) {
+  SpaceWatch(const Clock& clock, node::Node& node, std::function<void()> on_change)
+      : clock_(clock), node_(node), on_change_(std::move(on_change)) {
     resume();
   }
 
   // Call it when the map changes, since the directory may have been lost and be back.
   void resume();
+
+  Time next_deadline() const { return look_at_; }
+  void tick();
 
   const std::map<KeySpaceId, sysv::Bulletin::Entry>& spaces() const { return spaces_; }
   sysv::Overrides overrides(KeySpaceId space) const;
@@ -28,11 +31,18 @@ class SpaceWatch final : sysv::Waiter {
   void on_result(sysv::CallId call, sysv::Result result) override;
   bool can_claim(sysv::CallId /*call*/) override { return false; }
 
+  uint64_t room() const { return node_.admission().budget().largest_quota(applicant_); }
+
+  const Clock& clock_;
   node::Node& node_;
   const std::function<void()> on_change_;
   bool is_open_ = false;
   uint64_t version_ = 0;
   KeySpaceId applicant_ = sysv::kDefaultSpace;
+  uint64_t wanted_ = 0;
+  // The next Watch waits while removed spaces give back the memory that the applicant needs.
+  Time look_at_ = kNever;
+  Time wait_until_;
   std::map<KeySpaceId, sysv::Bulletin::Entry> spaces_;
 };
 

@@ -191,6 +191,11 @@ void SpaceDirectory::lend(Space& space, const StepContext& context) {
 Bytes SpaceDirectory::bulletin(uint64_t version) const {
   Bulletin bulletin{.version = version, .applicant = change_ ? change_->space : kDefaultSpace};
   for (const auto& [id, space] : spaces_) {
+    if (change_ && change_->stage == Change::Stage::Weigh) {
+      bulletin.living.push_back(id);
+      if (id == change_->space && quota_of(change_->wanted) > quota_of(space.record.overrides))
+        bulletin.wanted = quota_of(change_->wanted);
+    }
     Overrides overrides = space.record.overrides;
     // Only one of the two will stay, so the nodes keep room for the larger quota, and under the new id.
     if (space.replaces) {

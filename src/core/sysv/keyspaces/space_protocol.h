@@ -80,10 +80,12 @@ struct Bulletin {
   };
 
   uint64_t version = 0;
-  std::vector<Entry> spaces;  // that override anything
-  KeySpaceId applicant = 0;   // the next Watch is to say how large a quota this one could have
+  std::vector<Entry> spaces;       // that override anything
+  KeySpaceId applicant = 0;        // the next Watch is to say how large a quota this one could have
+  uint64_t wanted = 0;             // by it, if that is more than it has
+  std::vector<KeySpaceId> living;  // all spaces, if `wanted` is set
 
-  KS_FIELDS(version, spaces, applicant)
+  KS_FIELDS(version, spaces, applicant, wanted, living)
 };
 
 }  // namespace keyspan::sysv
