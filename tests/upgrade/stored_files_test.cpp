@@ -1,6 +1,7 @@
-// The files of earlier releases open whole. 0.3.0's cluster of four lost a voter, was rebooted, and was
-// forced on without two voters. 0.4.0's was rebooted and lost a voter, and 0.5.0's drained one. The figures
-// below are from their configurations and their last `keyspan status`.
+// The files of earlier releases open whole. 0.1.0's and 0.2.0's clusters lost a voter. 0.3.0's cluster of
+// four lost a voter, was rebooted, and was forced on without two voters. 0.4.0's was rebooted and lost a
+// voter, and 0.5.0's drained one. The figures below are from their configurations and their last `keyspan
+// status`.
 
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
@@ -82,6 +83,34 @@ class StoredLog : public testing::Test {
   std::set<std::string> kinds_;
 };
 
+struct LogOf010 : StoredLog {
+  LogOf010() : StoredLog("0.1.0") {}
+};
+
+TEST_F(LogOf010, GivesItsSettingsAndTheMapThatItsWriterShowed) {
+  EXPECT_TRUE(state_.map.settings == (Settings{.lease = 2500ms, .limits = {.semmni = 777, .msgmax = 9000}}));
+  EXPECT_EQ(state_.map.version, 11U);
+  EXPECT_THAT(members(),
+              ElementsAre("node0 b0f5be8f5ca60c94 127.1.0.100:7460  #3 pids 9000+4000 heads 1024 of 2048",
+                          "node1 a70f884fcd22d660 127.1.0.101:7460  #0 pids 0+0 heads 0 of 0",
+                          "node2 3f063a248f6bfa17 127.1.0.102:7460  #1 pids 1000+4000 heads 1023 of 2047",
+                          "node3 95d1724f52e8a92c 127.1.0.103:7460  #4 pids 13000+4000 heads 1025 of 2049"));
+}
+
+struct LogOf020 : StoredLog {
+  LogOf020() : StoredLog("0.2.0") {}
+};
+
+TEST_F(LogOf020, GivesItsSettingsAndTheMapThatItsWriterShowed) {
+  EXPECT_TRUE(state_.map.settings == (Settings{.lease = 2500ms, .limits = {.semmni = 777, .msgmax = 9000}}));
+  EXPECT_EQ(state_.map.version, 10U);
+  EXPECT_THAT(members(),
+              ElementsAre("node0 b2cc1bb0d1533c9c 127.1.0.100:7460  #3 pids 9000+4000 heads 1024 of 2049",
+                          "node1 aed66e8ef4283132 127.1.0.101:7460  #0 pids 0+0 heads 0 of 0",
+                          "node2 edb8abd681b238fe 127.1.0.102:7460  #4 pids 13000+4000 heads 1024 of 2047",
+                          "node3 407424de2d710a72 127.1.0.103:7460  #1 pids 1000+4000 heads 1024 of 2048"));
+}
+
 struct LogOf030 : StoredLog {
   LogOf030() : StoredLog("0.3.0") {}
 };
@@ -159,8 +188,11 @@ TEST(StoredKey, GivesItsSecret) {
         transport::ClusterKey::read(stored_files / release / "cluster.key").derive("a purpose");
     return absl::BytesToHexString(std::string(secret.begin(), secret.end()));
   };
+  EXPECT_EQ(hmac("0.1.0"), "0aa38cb4a6756d558b48978eb827363dee9d18431e10c050503fec4463f2d619");
+  EXPECT_EQ(hmac("0.2.0"), "002b7dc857377fed73ce87856cf5b4a9b15740800a95e81705c6758dd0d86e63");
   EXPECT_EQ(hmac("0.3.0"), "9936682449d6977193f07c516a9c325ca48ef320e965a68690fc62ca60922017");
   EXPECT_EQ(hmac("0.4.0"), "ced87c91a394ea839151bf2e71a8ecd9a120eedb686c962be8ea965959b3229c");
+  EXPECT_EQ(hmac("0.5.0"), "892dcff5c716a03c78be7166056e7f272ee33770dd928807da2093cc380eb32a");
 }
 
 // The changelog's upgrade step. Returns the new file.

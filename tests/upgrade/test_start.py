@@ -11,7 +11,7 @@ NODES = range(4)
 VOTERS = range(3)
 
 
-@pytest.mark.parametrize("release, stored_map_version", [("0.3.0", 8589934599), ("0.4.0", 14), ("0.5.0", 12)])
+@pytest.mark.parametrize("release, stored_map_version", [("0.1.0", 11), ("0.3.0", 8589934599), ("0.4.0", 14), ("0.5.0", 12)])
 def test_a_cluster_starts_from_the_files_of(tmp_path, release, stored_map_version):
     with tarfile.open(Path(__file__).with_name(f"{release}.tar.xz")) as archive:
         for name in ("council.log", "cluster.key"):
