@@ -32,8 +32,15 @@ A thread that only waits for a core or a tracer gets 10 s. Without that limit, a
 
 **Cost.** If a handler slips into the gap and jumps, and an offer comes too, the calls behind that offer wait for about a second.
 
+## A freeze that the agent missed
+The test of sleepers' places after a freeze still failed, in 9 of 79 runs on crowded cores and 7 of 8 under emulation. In each log that we read, the agent had noted neither the freeze nor the thaw.
+By our reading it had found a renewal of its lease waiting, and the warden had thawed the node before the agent looked at its flag. So nothing excused the interrupt, and the warden's own ptrace stop passed for a debugger's.
+
+The warden now counts its thaws, and the node counts as frozen until the agent has heard of the last one. A stop by any of Keyspan's own processes parks a call. The same crowded runs then passed 86 of 86.
+
 ## Tests
 Seven cases of `clients.parked_calls` failed on the old build. `held socket` has the tracer's own stop. `Twin.ParkingChangesNothing` parks random calls, and compares the results with one machine's.
+`test_an_agent_hears_of_a_freeze_that_began_and_ended_between_its_looks` in `cli.warden` has the missed freeze.
 
 ## What is left
 - `GETNCNT` still counts a thread that is stopped from outside while it is parked, for 100 ms where it was a second. That is the row `stopped-sleeper-is-counted`. An exact count needs a new step in the protocol: the node would report each parking

@@ -43,11 +43,23 @@ class LoneWarden final : public os::Task {
                 }};
   }
 
+  // Keeps the loop from turning until two more lines have come, and renews the lease between them.
+  void stall() {
+    std::string line;
+    report("ok");
+    std::getline(std::cin, line);
+    warden_.extend_lease(loop_.clock().now() + 100 * lease_);
+    report("ok");
+    std::getline(std::cin, line);
+    report(warden_.frozen() ? "still frozen" : "running");
+  }
+
   void obey() {
     std::string command;
     if (!std::getline(std::cin, command)) return loop_.stop();
     if (command == "withhold-lease") renewing_ = false;
     if (command == "renew-lease") renewing_ = true;
+    if (command == "stall") stall();
     if (command == "hold-settling") holding_ = true;
     if (command == "settle") held_();
     if (command == "expel") warden_.kill_programs("the node was expelled");

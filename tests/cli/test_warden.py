@@ -33,6 +33,17 @@ def test_programs_freeze_before_the_lease_ends_and_thaw_on_renewal(node, folder)
         spinner.wait_until_running()
 
 
+def test_an_agent_hears_of_a_freeze_that_began_and_ended_between_its_looks(node, folder):
+    spinner = Spinner(node, 0, folder)
+    node.tell("stall")
+    spinner.wait_until_frozen()
+    node.tell("renew-lease")
+    spinner.wait_until_running()
+    node.tell("go on")
+    for event in "still frozen", "frozen", "thawed":
+        node.expect(event)
+
+
 @pytest.mark.parametrize("call", ["epoll_wait", "sigwaitinfo", "recv"])
 def test_a_sleeping_program_cannot_tell_that_it_was_frozen(node, call):
     ours, theirs = socket.socketpair()

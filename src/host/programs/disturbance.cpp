@@ -1,6 +1,5 @@
 #include "programs/disturbance.h"
 
-#include "abi/entry_protocol.h"
 #include "os/proc.h"
 #include "programs/proc.h"
 #include "programs/stamp.h"
@@ -8,7 +7,8 @@
 namespace keyspan::programs {
 namespace {
 
-bool is_keyspans(pid_t tracer) { return os::read_proc(tracer, "comm").starts_with(warden::kTracerName); }
+// The tracer of static programs, or a process that hides a freeze.
+bool is_keyspans(pid_t tracer) { return os::read_proc(tracer, "comm").starts_with("keyspan-"); }
 
 }  // namespace
 

@@ -50,6 +50,7 @@ struct Control {
   std::atomic<Time> fence_at = kNever;  // when the kernel will kill the warden
   std::atomic<uint32_t> runs = 0;       // how many `keyspan run` commands are inside
   std::atomic<uint32_t> strays_killed = 0;
+  std::atomic<uint32_t> thaws = 0;  // shows a freeze that began and ended between two of the agent's looks
 
   // The warden sets `frozen` before it reads a slot, and clears it after its last use of one. The agent
   // changes a slot first and reads `frozen` second. So if the agent reads false, the next freeze sees the

@@ -256,6 +256,11 @@ class Warden::Impl {
                     strays);
     }
     const bool frozen = control_->frozen;
+    if (const uint32_t thaws = control_->thaws; thaws != std::exchange(reported_thaws_, thaws)) report(true);
+    report(frozen);
+  }
+
+  void report(bool frozen) {
     if (frozen == std::exchange(reported_frozen_, frozen)) return;
     if (frozen) {
       spdlog::warn("programs frozen: the council did not renew the node's lease in time");
@@ -282,6 +287,7 @@ class Warden::Impl {
   std::optional<std::string> why_killed_;
   int killing_checks_ = 0;
   bool reported_frozen_ = false;
+  uint32_t reported_thaws_ = 0;
   uint32_t reported_strays_ = 0;
   os::EventLoop::Watch freeze_watch_;
   os::EventLoop::Watch warden_watch_;
@@ -307,7 +313,9 @@ void Warden::let_exits_go() { impl_->guards_->exit_gate.reset(); }
 void Warden::refuse_new_programs(const std::string& why) { impl_->entry_->refuse_new(why); }
 void Warden::accept_new_programs() { impl_->entry_->accept_new(); }
 bool Warden::has_programs() const { return impl_->control_->runs > 0 || impl_->groups_.any_populated(); }
-bool Warden::frozen() const { return impl_->control_->frozen; }
+bool Warden::frozen() const {
+  return impl_->control_->frozen || impl_->control_->thaws != impl_->reported_thaws_;
+}
 const SpaceTags& Warden::space_tags() const { return impl_->space_tags_; }
 int Warden::pid_namespace() const { return impl_->pid_namespace_.get(); }
 int Warden::node_proc() const { return impl_->control_->node_proc; }

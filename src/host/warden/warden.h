@@ -90,7 +90,7 @@ class Warden {
   // Whether any program is running, or any `keyspan run` still waits for its end to be committed.
   bool has_programs() const;
 
-  // True from just before a freeze until just after the thaw. One load from memory.
+  // True from just before a freeze until just after the thaw, when on_freeze hears of it. It is cheap.
   bool frozen() const;
 
   const SpaceTags& space_tags() const;

@@ -136,6 +136,7 @@ class LeaseKeeper {
 
   void thaw() {
     set_groups('0');
+    ++control_.thaws;
     control_.frozen = false;
     eventfd_write(control_.wake_agent, 1);
   }
