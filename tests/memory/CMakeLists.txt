@@ -5,6 +5,10 @@ foreach(program audience hog ledger mover puppet sweeper taker teller remote_exe
   target_link_options(memory_${program} PRIVATE -fno-sanitize=all)
 endforeach()
 
+add_executable(memory_teller-static teller.cpp)
+target_compile_options(memory_teller-static PRIVATE -fno-sanitize=all)
+target_link_options(memory_teller-static PRIVATE -fno-sanitize=all -static)
+
 foreach(library hidden_limit other_kernel)
   add_library(memory_${library} MODULE ${library}.c)
   target_compile_options(memory_${library} PRIVATE -fno-sanitize=all)

@@ -65,17 +65,26 @@ void* send_letter(void*) {
   return nullptr;
 }
 
+void lend_flag() {
+  *flag = 0;  // or the pipe gets the page of zeros
+  const iovec part{const_cast<uint64_t*>(flag), 1};
+  must(vmsplice(channel[1], &part, 1, 0), "vmsplice");
+}
+
+void attach() {
+  const long id =
+      must(shmget(key, (kPages + 2 * kExtent) * kWords * sizeof(Word), IPC_CREAT | 0600), "shmget");
+  pages = static_cast<Word*>(shmat(static_cast<int>(id), nullptr, 0));
+}
+
 [[noreturn]] void write_and_tell() {
   if (way == "blocked-write") {
     pthread_t thread;
     pthread_create(&thread, nullptr, send_letter, nullptr);
     usleep(100'000);
   }
-  if (way == "lent-page") {
-    *flag = 0;  // or the pipe gets the page of zeros
-    const iovec part{const_cast<uint64_t*>(flag), 1};
-    must(vmsplice(channel[1], &part, 1, 0), "vmsplice");
-  }
+  if (way.starts_with("lent-")) lend_flag();
+  if (way == "lent-before-attach") attach();
   for (uint64_t left = kPages, number = 0; left > 0; --left, number = page(number)) (&page(number))[1] = 1;
   *flag = 1;
   if (way == "pipe") must(write(channel[1], "", 1), "write");
@@ -99,7 +108,7 @@ void learn(pid_t child) {
   char bytes[4096];
   if (way == "pipe") {
     must(read(channel[0], bytes, 1), "read");
-  } else if (way == "lent-page") {
+  } else if (way.starts_with("lent-")) {
     int copy[2];
     must(pipe(copy), "pipe");
     for (bytes[0] = 0; bytes[0] == 0; usleep(1000)) {
@@ -126,9 +135,7 @@ Word* place_flag() {
 int main(int, char** words) {
   key = atoi(words[1]);
   way = words[2];
-  const long id =
-      must(shmget(key, (kPages + 2 * kExtent) * kWords * sizeof(Word), IPC_CREAT | 0600), "shmget");
-  pages = static_cast<Word*>(shmat(static_cast<int>(id), nullptr, 0));
+  if (way != "lent-before-attach") attach();
   if (way == "check") return check();
   if (way == "fill") return fill(), 0;
   if (way == "relay") {

@@ -14,13 +14,13 @@ def pages_saved(cluster):
     return cluster.ask_agent(NODE, "activity")["counters"]["pages_saved"]
 
 
-def write_and_release(cluster, key, way):
+def write_and_release(cluster, key, way, program=TELLER):
     """Returns how many pages the node saved."""
     assert cluster.run(0, [TELLER, key, "fill"]).returncode == 0
     before = pages_saved(cluster)
     if way == "other-node":
         cluster.start(1, [TELLER, key, "relay"])
-    teller = cluster.start(NODE, [TELLER, key, way], stdout=subprocess.PIPE)
+    teller = cluster.start(NODE, [program, key, way], stdout=subprocess.PIPE)
     assert select.select([teller.stdout], [], [], 120)[0] and teller.stdout.readline() == "released\n"
     return pages_saved(cluster) - before
 
@@ -35,3 +35,7 @@ def test_a_crash_loses_no_page_whose_writer_told_of_it_before_a_release(waiting)
 
 def test_a_release_leaves_out_a_process_that_has_told_nobody(cluster):
     assert write_and_release(cluster, 1, "inspection") < PAGES
+
+
+def test_a_static_program_that_lent_memory_before_its_first_attach_is_never_silent(cluster):
+    assert write_and_release(cluster, 2, "lent-before-attach", BIN / "memory_teller-static") >= PAGES

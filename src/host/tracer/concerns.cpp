@@ -101,7 +101,17 @@ bool is_zero_copy_send(const programs::SystemCall& call) {
   return (call.arguments[call.number == SYS_sendmsg ? 2 : 3] & MSG_ZEROCOPY) != 0;
 }
 
+// The shim must hear of one, even before there is a segment, since the process is then never silent.
+bool is_first_loan(pid_t thread, const Space* space) {
+  return space == nullptr ||
+         (!space->has_lent && (space->uses_system_v() || !warden::has_own_filter(thread)));
+}
+
 }  // namespace
+
+bool lends_memory(const programs::SystemCall& call) {
+  return call.number == SYS_vmsplice || is_zero_copy_send(call);
+}
 
 Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* space) {
   // Only a stop at its entry tells an open that slept from one that waited in the filter.
@@ -115,6 +125,7 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
     return {.after = !timeout || timeout->length > Duration::zero()};
   }
   if (space != nullptr && is_direct_transfer(thread, call, *space)) return {.before = true};
+  if (lends_memory(call) && is_first_loan(thread, space)) return {.before = true};
   if (is_zero_copy_send(call)) {
     return {.before =
                 may_have_segments(thread, space) &&
@@ -223,7 +234,7 @@ bool may_sleep(pid_t thread, const programs::SystemCall& call) {
     return may_block(thread, call.arguments[0], POLLIN);
   if (call.number == SYS_write || call.number == SYS_writev || call.number == SYS_pwritev2)
     return may_block(thread, call.arguments[0], POLLOUT);
-  if (shim::awaits_file_lock(call) || call.number == SYS_vmsplice || is_zero_copy_send(call)) return true;
+  if (shim::awaits_file_lock(call) || lends_memory(call)) return true;
   const int operation = call.arguments[1] & FUTEX_CMD_MASK;
   return call.number == SYS_futex ? operation == FUTEX_WAIT || operation == FUTEX_WAIT_BITSET
                                   : call.number == shim::kFutexWaitv || call.number == shim::kFutexWait;

@@ -18,6 +18,9 @@ constexpr bool is_stat(long number) { return number == SYS_stat || number == SYS
 
 constexpr bool is_exec(long number) { return number == SYS_execve || number == SYS_execveat; }
 
+// Whether its reader can see stores that are made after it.
+bool lends_memory(const programs::SystemCall& call);
+
 struct Concern {
   bool before = false;
   bool after = false;       // if has_news() says so

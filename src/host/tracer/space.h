@@ -65,6 +65,9 @@ class Space {
   // Whether it has mapped code since doubt_key last looked.
   bool has_new_code = false;
 
+  // Whether the shim has heard of a call that lends memory.
+  bool has_lent = false;
+
  private:
   std::string auxiliary_vector_;  // fork copies it, and each exec has its own addresses in it
   LoadedShim shim_;

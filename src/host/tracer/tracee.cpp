@@ -302,6 +302,8 @@ void Tracee::visit(Visit::Moment moment, long result) {
   if (is_first_ && programs::is_marshalled(call_.number))
     space_->open_shortcut(thread_, saved.registers.rip, call_.number);
 
+  space_->has_lent |= lends_memory(call_);
+
   const uint64_t address = stack_ - sizeof(StackTop);
   StackTop top{.visit = {call_, moment, result, saved.signal_mask}};
   top.visit.has_yielded = saved.registers.orig_rax >> kYieldedShift == kYielded;
