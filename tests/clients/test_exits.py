@@ -222,14 +222,24 @@ class Pinner:
     def saved(self):
         return self.world.machines.ask_agent(VICTIM, "activity")["counters"]["pages_saved"]
 
+    def let_go(self, pid=None):
+        """Whether the agent takes root's word that the process may end before the page is saved."""
+        command = ["recover", "let-go", "--node", VICTIM, pid or self.world.victim.pid]
+        return self.world.machines.keyspan(*command, check=False).returncode == 0
+
+    def end(self, line):
+        self.world.victim.begin(line)
+        eventually(self.let_go)
+        assert self.world.victim.result() == "ended"
+
     def value_and_nattch(self, observer):
         return observer(f"semctl({self.lock}, GETVAL), nattch({self.segment})")
 
 
 @pytest.mark.parametrize("end, node, habit", [("exit", 0, "0"), ("kill", VICTIM, "libc.mlockall(1)"), ("exec", 0, "0")])
-def test_an_end_frees_its_own_pin_and_is_settled_for_whoever_saw_it(world, end, node, habit):
+def test_an_end_that_is_let_go_frees_its_own_pin_and_is_settled_for_whoever_saw_it(world, end, node, habit):
     observer, pinner = world.spawn(node), Pinner(world, habit)
-    assert world.victim(ENDS[end]) == "ended"
+    pinner.end(ENDS[end])
     assert pinner.value_and_nattch(observer) == (end != "exec", 0)
     assert pinner.saved() > pinner.saved_before
 
@@ -238,7 +248,7 @@ def test_an_end_frees_its_own_pin_and_is_settled_for_whoever_saw_it(world, end, 
 def test_an_undo_a_detach_and_the_runner_outwait_a_pin_that_outlasts_the_process(world, end):
     pinner, counter = Pinner(world), world.spawn(1)
     with pinner.pipe.open():
-        assert world.victim(ENDS[end]) == "ended"
+        pinner.end(ENDS[end])
         world.observer.begin(f"semctl({pinner.lock}, GETVAL)")
         counter.begin(f"nattch({pinner.segment})")
         waiting = [counter.link] if end == "exec" else [counter.link, world.observer.link]
@@ -249,31 +259,36 @@ def test_an_undo_a_detach_and_the_runner_outwait_a_pin_that_outlasts_the_process
     assert end == "exec" or world.victim.runner.wait(60) == 0
 
 
-def test_an_end_waits_for_a_pin_while_another_process_could_still_free_it(world):
-    pinner, neighbour = Pinner(world), world.spawn(VICTIM)
-    neighbour("os.dup2(os.open('/dev/null', os.O_WRONLY), 2)")
-    assert neighbour(f"shmat({pinner.segment})") == 0
-    world.victim.kill_unseen()
-    assert not world.victim.is_seen_to_end(4)
-    neighbour.kill()
-    assert world.victim.result() == "ended"
-    assert pinner.value_and_nattch(world.observer) == (1, 0)
-
-
 def test_a_process_that_keeps_its_pin_and_a_lock_through_exec_can_end(world):
     pinner = Pinner(world)
     world.victim(f"os.set_inheritable(os.open('{pinner.pipe}', os.O_RDWR), True)")
-    assert world.victim("os.execv('/bin/true', ['true'])") == "ended"
+    pinner.end("os.execv('/bin/true', ['true'])")
+    eventually(pinner.let_go)
     assert world.victim.runner.wait(60) == 0
     assert pinner.value_and_nattch(world.observer) == (1, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: end-passes-pinned-page")
 def test_an_end_beside_a_lasting_pin_is_not_seen_before_its_save(world):
-    pinner = Pinner(world)
-    with pinner.pipe.open():
+    pinner, neighbour = Pinner(world), world.spawn(VICTIM)
+    assert not pinner.let_go()
+    with pinner.pipe.open("rb", buffering=0) as pipe:
         world.victim.kill_unseen()
-        assert not world.victim.is_seen_to_end(60)
+        assert not world.victim.is_seen_to_end(4)
+        assert not pinner.let_go(neighbour.pid)
+        neighbour.kill()
+        assert pipe.read(1) == b"\2"
+    assert world.victim.result() == "ended"
+    assert pinner.saved() > pinner.saved_before
+    assert pinner.value_and_nattch(world.observer) == (1, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: own-pin-holds-exit")
+def test_an_end_frees_its_own_pin(world):
+    pinner = Pinner(world)
+    world.victim.kill_unseen()
+    has_ended = world.victim.is_seen_to_end(1)
+    eventually(lambda: has_ended or pinner.let_go())
+    assert (world.victim.runner.wait(60), has_ended) == (-signal.SIGKILL, True)
 
 
 @pytest.mark.parametrize("change", ["shmdt", "fork"])

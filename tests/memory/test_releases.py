@@ -1,6 +1,7 @@
 """Each kind of release saves what any process of its node has written."""
 
 import os
+import re
 import select
 import signal
 import time
@@ -130,13 +131,16 @@ def test_a_store_that_was_killed_as_it_waited_puts_no_page_at_risk(waiting):
     assert Puppet(waiting, 1).ask("load", 5) == 42
 
 
-def test_an_exit_does_not_wait_for_a_pin_that_only_it_can_free(waiting):
+def test_an_exit_that_is_let_go_as_the_log_says_frees_its_pin_and_loses_nothing(waiting):
     writer = Puppet(waiting, NODE)
     assert writer.ask("lend", 5) == 1
     assert writer.ask("store", 5, 7) == writer.ask("store", 100, 7) == 7
     os.kill(host_pid(writer.process, BIN / "memory_puppet"), signal.SIGKILL)
+    log = waiting.directory / f"node{NODE}/log"
+    pid = eventually(lambda: re.search(r"for process (\d+).*recover let-go", log.read_text()))[1]
+    eventually(lambda: waiting.keyspan("recover", "let-go", "--node", NODE, pid, check=False).returncode == 0)
     assert writer.process.wait(60) == -signal.SIGKILL
-    assert "the pin may be its own" in (waiting.directory / f"node{NODE}/log").read_text()
+    assert f"root lets process {pid} go" in log.read_text()
     waiting.drill("crash", NODE)
     reader = Puppet(waiting, 0)
     assert [reader.ask("load", page) for page in (5, 100)] == [7, 7]

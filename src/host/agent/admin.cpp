@@ -1,6 +1,7 @@
 #include "agent/admin.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -157,6 +158,17 @@ NodeId forgettable(const ClusterMap& map, NodeId node) {
   return node;
 }
 
+void let_go(Agent& agent, int32_t pid) {
+  if (!agent.pager().let_go(pid)) {
+    throw std::runtime_error(
+        fmt::format("this node has no process {} whose end waits for a pinned page: give the pid that its "
+                    "agent's log names",
+                    pid));
+  }
+  spdlog::warn("root lets process {} go before a pinned page is saved; its undo and detaches still wait",
+               pid);
+}
+
 }  // namespace
 
 Json health(Agent& agent) {
@@ -181,6 +193,8 @@ void administer(Agent& agent, const Json& request, const admin::Server::Reply& r
 
   if (command == "forget") {
     council.forget(forgettable(council.map(), named_node(council.map(), request.at("node"), true)));
+  } else if (command == "let-go") {
+    let_go(agent, request.at("pid"));
   } else if (command == "init") {
     if (council.status().awaits_founding) council.found();
   } else if (command == "force-council") {

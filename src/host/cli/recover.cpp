@@ -79,6 +79,7 @@ void add_recover(CLI::App& keyspan) {
   struct Options {
     Target target;
     std::string name;
+    int32_t pid = 0;
     bool minority = false;
   };
   auto options = std::make_shared<Options>();
@@ -95,6 +96,14 @@ void add_recover(CLI::App& keyspan) {
   };
   add("forget", "Declare that an expelled node's memory is gone for good", forget)
       ->add_option("name", options->name, "The node's name or address")
+      ->required();
+  const auto let_go = [options] {
+    options->target.ask({{"command", "let-go"}, {"pid", options->pid}});
+    fmt::print(
+        "It goes on once its other pages are saved. Its undo and detaches still wait for the pinned one.\n");
+  };
+  add("let-go", "Let a process of this node end although a page that it wrote stays pinned", let_go)
+      ->add_option("pid", options->pid, "The process, as the agent's log names it")
       ->required();
   add_page_recovery(*recover, options->target);
   add("accept-loss", "Start lost shards again, empty: their keys become free",

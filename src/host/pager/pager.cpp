@@ -86,6 +86,11 @@ void Pager::revive(pages::SegmentId segment, std::function<void()> done) {
   parts_->memory.revival().revive(segment, std::move(done));
 }
 
+bool Pager::let_go(int32_t pid) {
+  return parts_->wiring.server != nullptr && parts_->memory.awaits_pinned_page() &&
+         parts_->spaces.excuse(parts_->wiring.server->process_with(pid));
+}
+
 void Pager::begin(programs::Server& server, sysv::Caller& caller) {
   KS_CHECK(parts_->wiring.cache != nullptr && parts_->wiring.server == nullptr);
   parts_->wiring.server = &server;

@@ -6,7 +6,6 @@
 #include <elf.h>
 #include <fmt/format.h>
 #include <linux/kcmp.h>
-#include <linux/major.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -155,19 +154,6 @@ bool can_drop_rights(pid_t tid) {
 }
 
 bool gained_privileges(pid_t tid) { return os::auxiliary_value(tid, AT_SECURE).value_or(1) != 0; }
-
-bool has_device_open(pid_t pid) {
-  for (const pid_t tid : os::threads_of(pid)) {  // one that has ended shows no files
-    const os::Fd folder = os::open_proc(pid, fmt::format("task/{}/fd", tid));
-    for (const int descriptor : os::ids_in(folder.get(), ".")) {
-      struct statx file{};
-      statx(folder.get(), fmt::format_int(descriptor).c_str(), AT_STATX_DONT_SYNC, STATX_TYPE, &file);
-      constexpr std::array<uint32_t, 4> kPlain{MEM_MAJOR, TTY_MAJOR, TTYAUX_MAJOR, UNIX98_PTY_SLAVE_MAJOR};
-      if (S_ISCHR(file.stx_mode) && std::ranges::count(kPlain, file.stx_rdev_major) == 0) return true;
-    }
-  }
-  return false;
-}
 
 bool may_lock_memory(pid_t pid) {
   const std::string limits = os::read_proc(pid, "limits");

@@ -57,9 +57,6 @@ bool gained_privileges(pid_t tid);
 // Whether the thread is root, has a capability, or has more than one user or group id. True if it is gone.
 bool can_drop_rights(pid_t tid);
 
-// Whether it has a character device open that is no terminal, /dev/null or the like.
-bool has_device_open(pid_t pid);
-
 bool may_lock_memory(pid_t pid);
 bool share_undo_list(pid_t one, pid_t other);
 bool has_own_undo_list(pid_t pid, pid_t tid);  // apart from that of its process's first thread

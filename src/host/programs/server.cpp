@@ -192,6 +192,11 @@ bool Server::is_enrolled(ProcessId process) const {
   return known != nullptr && known->image != 0;
 }
 
+ProcessId Server::process_with(int32_t pid) {
+  const Process* process = parts_->lives.find_by_pid(pid);
+  return process != nullptr ? process->id : 0;
+}
+
 pid_t Server::host_thread(pid_t tid) {
   if (const Process* process = parts_->lives.find_by_pid(tid)) return process->host_pid;
   return find_host_thread(parts_->first_process, tid);

@@ -125,6 +125,8 @@ class Server {
   // next.
   bool is_enrolled(ProcessId process) const;
 
+  ProcessId process_with(int32_t pid);  // 0 if none is followed
+
   // The agent's id for a thread of the node, or 0. It never waits.
   pid_t host_thread(pid_t tid);
   bool has_thread(pid_t tid) const;

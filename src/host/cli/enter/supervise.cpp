@@ -27,8 +27,8 @@ constexpr std::chrono::seconds kExitPatience{2};
 constexpr timespec kLookInterval{.tv_sec = 1};
 constexpr int kLooksToExplain = 3;
 constexpr char kWhyHeld[] =
-    "runs no further, but its end waits for a node that does not answer, perhaps this one; see `keyspan "
-    "status`";
+    "runs no further, but its end waits for a node that does not answer, perhaps this one, or for a pinned "
+    "page; see `keyspan status` and the agent's log";
 
 using Merged = std::array<bool, NSIG>;
 

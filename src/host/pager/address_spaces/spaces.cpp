@@ -25,7 +25,6 @@ constexpr size_t kFewChanges = 16;
 // A survey takes microseconds for each mapping, so a turn of the loop begins none after this long.
 constexpr Duration kLongestTurn = 20ms;
 constexpr int kMaxComplaints = 3;
-constexpr Duration kWaitForOwnPin = 2s;
 
 // Of one process. It needs a second only if another process keeps its old memory through an exec.
 constexpr int kMaxGuards = 8;
@@ -415,32 +414,24 @@ void Spaces::on_leaving(programs::ProcessId process, sysv::KeySpaceId space, boo
     for (const Mapping& run : find(bound->second)->layout().runs())
       wiring_.cache->on_unmapped(owner(bound->second).pid, run.segment);
   }
-  leavers_[process] = {wiring_.now(), saving};
+  leavers_[process] = {.saving = saving};
   exiting_[space].push_back(saving);
 }
 
-void Spaces::excuse_leavers(pages::SegmentId segment, bool by_driver) {
+bool Spaces::excuse(programs::ProcessId process) {
+  const auto leaver = leavers_.find(process);
+  if (leaver == leavers_.end() || leaver->second.saving.expired()) return false;
+  leaver->second.is_excused = true;
+  return true;
+}
+
+void Spaces::let_excused_go() {
   if (wiring_.cache->has_unconfirmed_saves()) return;
-  const Time now = wiring_.now();
-  const bool anyone_stays = std::ranges::any_of(segments_.users(segment), [&](Space* space) {
-    const programs::ProcessId process = owner(space->id()).process;
-    return !leavers_.contains(process) && !early_leavers_.contains(process) && space->alive();
-  });
   std::vector<programs::ProcessId> excused;
-  for (auto& [process, leaver] : leavers_) {
-    const auto bound = by_process_.find(process);
-    if (leaver.saving.expired() || now - leaver.since < kWaitForOwnPin) continue;
-    if (early_leavers_.contains(process))
-      excused.push_back(process);  // it may have kept its pin through exec
-    if (anyone_stays || bound == by_process_.end() || !find(bound->second)->layout().maps(segment)) continue;
-    leaver.since = now;
-    Entry& entry = entries_.at(bound->second);
-    if (by_driver && !programs::proc::has_device_open(entry.owner.host_pid)) continue;
-    spdlog::warn(
-        "process {} is let go before a pinned page of segment {} is saved, since the pin may be its own; its "
-        "undo and detaches still wait",
-        entry.owner.pid, segments_.shmid(segment));
-    entry.saving = leaver.saving;
+  for (const auto& [process, leaver] : leavers_) {
+    if (!leaver.is_excused || leaver.saving.expired()) continue;
+    if (const auto bound = by_process_.find(process); bound != by_process_.end())
+      entries_.at(bound->second).saving = leaver.saving;
     excused.push_back(process);
   }
   for (const programs::ProcessId process : excused) {

@@ -63,10 +63,11 @@ class Spaces final : public programs::ProcessObserver {
   void poll();
   Time next_deadline() const;
 
-  // A page of the segment stays pinned, `by_driver` or by a plain reference. The kernel does not say for
-  // whom, and a process's own pin may end only as its files close. So once all that map the segment are
-  // leaving, and none could ever unpin it, those that could own it are let go. Their undo and detaches wait.
-  void excuse_leavers(pages::SegmentId segment, bool by_driver);
+  // Pager::let_go. False unless the process's exit or exec waits for a save.
+  bool excuse(programs::ProcessId process);
+
+  // While a page stays pinned. It waits until every other save is confirmed.
+  void let_excused_go();
 
   // Finds the ends that nobody reported, and retries what had to wait.
   void sweep();
@@ -113,8 +114,8 @@ class Spaces final : public programs::ProcessObserver {
   };
 
   struct Leaver {
-    Time since;
     std::weak_ptr<void> saving;
+    bool is_excused = false;
   };
 
   struct EarlyLeaver : Leaver {

@@ -36,6 +36,7 @@ class NodeMemory final : public pages::Memory {
   void sweep();
   Revival& revival() { return revival_; }
   bool idle() const { return threads_.empty(); }
+  bool awaits_pinned_page() const { return io_holds_.is_any_awaited(); }
   bool watches_calls() const { return silence_.is_attached(); }
   void end();
 

@@ -178,7 +178,6 @@ pages::Busy IoHolds::note(const Leaving& leaving, const Found& found) {
     Wait& wait = waits_.try_emplace(key, Wait{now}).first->second;
     if (leaving.reason != Leaving::Reason::Chosen) wait.wanted = std::min(wait.wanted, now);
     wait.recalled |= leaving.reason == Leaving::Reason::Recalled;
-    wait.held_for_io = found.held_for_io.has(place);
     const Duration waited = now - (wait.wanted == kNever ? wait.since : wait.wanted);
     busy.retry = std::min(busy.retry, retry_after(waited));
     if (!found.held_for_io.has(place)) start_drain(waited);
@@ -216,14 +215,17 @@ void IoHolds::poll() {
   });
 }
 
+bool IoHolds::is_any_awaited() const {
+  return std::ranges::any_of(waits_, [](const auto& entry) { return entry.second.wanted != kNever; });
+}
+
 void IoHolds::sweep() {
   stale_copies_.sweep();
   const Time now = wiring_.now();
   absl::erase_if(reported_, [&](const auto& entry) { return entry.second < now - kBetweenReports; });
+  if (is_any_awaited()) spaces_.let_excused_go();
   for (const auto& [key, wait] : waits_) {
-    if (wait.wanted > now - kFirstReport) continue;
-    spaces_.excuse_leavers(key.first, wait.held_for_io);
-    if (reported_.contains(key.first)) continue;
+    if (wait.wanted > now - kFirstReport || reported_.contains(key.first)) continue;
     report(key.first, fmt::format("{} for page {}, which is pinned",
                                   wait.recalled ? "another machine waits" : "releases wait", key.second));
   }
@@ -258,7 +260,8 @@ void IoHolds::report(SegmentId segment, const std::string& what) {
       segments_.in_use(segment) ? fmt::format("segment {}", segments_.shmid(segment)) : "a detached segment";
   const std::string text = fmt::format(
       "shared memory, {}: {} on this machine by unfinished direct I/O, a zero-copy send or a driver, for {}. "
-      "Memory that stays registered with a device cannot be shared between machines.",
+      "Memory that stays registered with a device cannot be shared between machines. If its owner is ending, "
+      "root must run `keyspan recover let-go PID` on this one.",
       name, what, name_users(segment));
   spdlog::warn("{}", text);
   for (const Space* space : segments_.users(segment)) spaces_.complain(space->id(), text);

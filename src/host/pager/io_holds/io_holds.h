@@ -40,6 +40,9 @@ class IoHolds {
   void poll();
   Time next_deadline() const { return stashes_.empty() ? kNever : next_put_back_; }
 
+  // Whether a release or another node waits for a busy page.
+  bool is_any_awaited() const;
+
   // Tells of pages that have been waited for too long.
   void sweep();
 
@@ -51,7 +54,6 @@ class IoHolds {
     Time since;
     Time wanted = kNever;  // by another node or a release
     bool recalled = false;
-    bool held_for_io = false;
   };
 
   struct Found {
