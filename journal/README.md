@@ -584,4 +584,5 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [worker-steals-mains-signal](bugs/worker-steals-mains-signal.md) | A thread in a System V call takes a signal that is due in the first thread |
 | [written-segments-leak](bugs/written-segments-leak.md) | An agent grew with every segment that a living thread had written |
 | [zeros-after-kill](bugs/zeros-after-kill.md) | Programs read zeros when the agent, the warden and the anchor were killed together |
+| [failed-read-risks-pages](bugs/failed-read-risks-pages.md) | A read that ends early leaves its node the right to write the rest |
 | [exit-waits-for-file-server](bugs/exit-waits-for-file-server.md) | An exit waited for a FUSE server whose own exit waited behind it |

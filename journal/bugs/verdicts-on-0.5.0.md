@@ -11,12 +11,13 @@ A model that wrote none of the product classed 0.5.0's 59 known issues, and adde
 | Listed machines return empty behind a cut | Fixed by [an explicit founding](../decisions/founding-and-retiring.md). |
 | [futex-wait-loses-page](futex-wait-loses-page.md) | Fixed for plain programs. Row. |
 | [release-passes-slow-aio](release-passes-slow-aio.md) | Fixed: the release waits, in its own key space. |
-| An exit's undo, or `wait`, announces unsaved pages | Fixed by [held exits](../decisions/held-exits.md). An end can still show before a page is saved that the process itself has pinned. Row. |
+| An exit's undo, or `wait`, announces unsaved pages | Fixed by [held exits](../decisions/held-exits.md). That opened a loud hang, `own-pin-holds-exit`. |
 | [A late `clear-pages`](late-clear-pages.md) | Fixed, except for a page that a hardware error takes meanwhile. |
 | Three unsafe settings | [Deleted](../decisions/removing-unsafe-settings.md). |
 | [Slurm's scripts remove a running job's objects](slurm-scripts-misname-runs.md) | Fixed. |
 | [A lost page takes saved writes with it](crash-loses-stacked-shots.md) | They can now be restored or dumped. The SIGBUS stays, since the latest bytes are gone. |
-| `strict_saves = false` | Stays. It is off by default, and users need it until strict saves are fast. |
+| Pages that were only bound to be written; [hardware errors](../decisions/hardware-errors.md) | They are lost pages like any other, with the same tools. Proofs that turn out wrong are the rows [`failed-read-risks-pages`](failed-read-risks-pages.md) and `steered-loop-risks-pages`. |
+| `strict_saves = false` | Stays, as the default for each job's own choice of `--saves`. It is off unless set. |
 | A receiver's machine dies with its message | No fix can work. Nobody can tell a death just before the return from one just after, and a second delivery would break the promise. |
 | A second crash before repair; every machine stops | No fix can work with two copies in memory. `copies = 3` covers the first. |
 
@@ -26,7 +27,7 @@ A model that wrote none of the product classed 0.5.0's 59 known issues, and adde
 |---|---|
 | [two-ends-order](two-ends-order.md), [torn-info](torn-info.md) | Fixed by held exits, but for the last pid that a `fork` sets. Row. |
 | [killed-remove-is-torn](killed-remove-is-torn.md), [brief-stop-gives-no-eintr](brief-stop-gives-no-eintr.md); a killed sleeper takes nothing | Fixed by [held calls](../decisions/held-calls.md). |
-| [An alarmed `semop` takes units that arrive late](alarm-jump-loses-message.md) | A post that follows the alarm is left alone, and a test now says so. That rests on summonses, so it needs another answer before they are deleted. |
+| [An alarmed `semop` takes units that arrive late](alarm-jump-loses-message.md) | Fixed for a call that is delayed, since it expires one round trip after its alarm. The time until then is [`call-outruns-signal`](call-outruns-signal.md), which is longer than in 0.5.0 for other signals. Row. |
 | local-files-give-other-keys | [Fixed](../decisions/one-key-for-one-path.md). It opened `renamed-file-shares-key`, which is loud. |
 | Hand-made key formulas; keys after a shard's loss | Loud if the key shows the file's inode number, and otherwise silent. The warning after a loss has no test for the new records. |
 | [script-misses-listing](script-misses-listing.md), [freeze-cuts-segment-transfer](freeze-cuts-segment-transfer.md), [profile-calls-reader-a-writer](profile-calls-reader-a-writer.md) | Fixed. |

@@ -12,7 +12,7 @@ The rule now is that nobody sees a process end until its pages are saved, and th
 | the *exit word* | reading a word of the thread's robust list, on an unread FUSE page | the shim has armed a thread that still lives | no |
 | the *gate* | writing the process's accounting record to a FUSE file | nothing | every later exit on the node |
 
-Both come before any file closes, so both are exact. A process waits at its word if it has one, and then passes the gate at once.
+Both come before any file closes, so both are exact. A process waits at its word if it has one, and then passes the gate at once. A thread that [comes to the gate first](../bugs/exit-waits-for-file-server.md) waits there only until its siblings have had their chance.
 The word is also read at an `exec`'s point of no return, which holds that until its detaches are committed.
 
 Init and the anchor moved to the outer pid namespace, because a namespace's first process writes its own record before it kills the rest. The reaper took init's place inside.
@@ -42,7 +42,8 @@ One thing broke. `keyspan drain` waits without limit for programs, and so for on
 
 ## A pin of its own
 A release waits for ever for a pinned page, and a driver's pin ends only when its owner's files close. So the first version made such a process unkillable. The kernel names no owner.
-A process that maps the segment is now let go after 2 s, once every other save is confirmed, if it has a device open or the page has only a plain reference, as from a pipe. Disk transfers end by themselves, so they are still awaited.
+Later versions let it go after 2 s, which could show an end before its page was saved. That was `end-passes-pinned-page`.
+No order is both exact and sure to end, since the save needs the files closed, and closed files show the end. So the exit now waits, with a message, and root makes the trade by `keyspan recover let-go`. It takes effect once every other save is confirmed.
 
 Only the process goes. Its undo and detaches stay behind the save, as does the return of `keyspan run`, so no System V call announces the page.
 Its sets are [told first](three-hops.md), and its key space's recounts wait. So a parent that reaps the pin's owner and then asks for a value or `shm_nattch` gets Linux's answer.
@@ -51,9 +52,13 @@ Its sets are [told first](three-hops.md), and its key space's recounts wait. So 
 |---|---|
 | Wait for ever | Built first. The pin's owner never ended. |
 | After 2 s, skip the save and go on as usual | Built next. With the pin kept from outside, another node saw the lock free and `shm_nattch` at 0 while the page was unsaved. |
-| Let the process go, and keep its undo and detaches | Chosen. |
-| Let it go only if every process of the node that maps the segment is leaving too | Added last. Before, any neighbour of a slow NFS transfer was let go. The price is that a pin's owner is not reaped while its master maps the segment, and the agent tells both why. |
+| After 2 s, let the process go, and keep its undo and detaches | Built, for a process with a device open or a page with a plain reference. A stalled NFS transfer looks the same, so the time-out was deleted. The rest stays. |
+| Let it go only if every process of the node that maps the segment is leaving too | It spared the neighbours of a slow NFS transfer, but not its owner. It went with the time-out. |
 | Also withhold answers for as long as the pin lasts | Added later. At first a question named no key space, so one job's pin would have stopped other jobs' calls, and answers resumed after 2 s. |
+| Save a snapshot of the page | Not built. It would serve an old copy if the device wrote later. |
+| Replace the page, and leave the device its frame | Not built. If the pin were another's, its writes would be lost silently and with no crash. |
+| Wait until root stops the agent | Not built. It is the simplest, but one crashed GPU program would then cost every job on its node. |
+| Wait until root lets that process go | Chosen. Nothing is ever lost unasked. The price is a person's attention, where Linux needs none. |
 
 The first two versions of the test pinned nothing, because the pipe got a copy both through libc's own `vmsplice` and through an inline call in a loaded library. It now lends the page from outside Keyspan.
 
@@ -71,10 +76,10 @@ A child with a segment asks for a slot as it starts, to get its word. So does a 
 `tests/clients/test_exits.py`, `test_bystanders.py`, `test_a_killed_caller_of_a_stopped_agent_is_let_go`, and `test_a_dead_agents_programs_are_not_seen_to_end_before_its_lease`.
 
 ## What is left
-- **end-passes-pinned-page.** A process that was let go shows its end by `waitpid` or a closed file before the page is saved. For its own pin no order can avoid that, since the save needs those files closed. It now happens only when nobody who could unpin the page stays on the node, and then no way is exact.
-  Waiting leaves a process that nothing but the agent's stop can end. Saving a snapshot would serve an old copy if the device wrote later. Replacing the page, and leaving the device its frame, would lose those writes silently and with no crash.
+- **own-pin-holds-exit.** A process that ends with a lasting pin of its own needs root, as [above](#a-pin-of-its-own). The tests pin with a pipe, and no real device was tried.
 - **bare-exit-holds-others.** A process with no word waits at the gate. That is a static one that has made no call since its `exec`, any that has made none since a fork other than glibc's `fork`, one whose calling threads have all ended,
   and one that has called `mlockall`, has its own seccomp filter, or has a robust list that is not glibc's.
+  `mlockall` reads the word's page early. Failing that read should have left the page unread, since `mlockall` ignores errors. We built that, and `mlockall` never returned, probably because the kernel retries the fault.
 - In the probes, Linux 6.12 and earlier dropped the record of a last thread that was killed just as it began to exit by itself. If no other thread has a word, that end is not held, and the agent hears of it from the pidfd.
 - An `exec` from a thread with no word is not held. The home's [recount](three-hops.md#mappings) covers it, but for `shm_lpid`.
 - A child in a pid namespace of its own is never identified. Its exit waits for its saves and detaches, but the detaches do not wait for the saves.

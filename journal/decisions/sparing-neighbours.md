@@ -88,7 +88,7 @@ Two mistakes were found afterwards. The wait for a pass also applied to threads 
 ## Lent memory
 Private memory that was earlier lent to a pipe with `vmsplice`, or to a zero-copy send, can pass word on without a system call. A child that told its parent so had 64 of its 512 pages saved by the parent's release.
 The shim already sees these calls. It now makes one page of shared memory at the first, which the check for isolation finds, so the process is never silent, and all 512 are saved. Giving the pipe a copy, as for a segment's page, would change what Linux shows its reader.
-A static program's calls reach the shim only once it may have a segment. Sending all of them there would cost 350 µs each in programs that use no shared memory, so memory that it lent earlier is not noticed.
+A static program's calls at first reached the shim only once it might have a segment, since each costs 350 µs there. Memory that it lent earlier went unnoticed, and again 64 pages were saved. But the shim needs to hear of only one loan, so the tracer now sends it each address space's first.
 
 ## Tests
 `src/core/pages/testing/sparing_test.cpp` counts misses and saves. `tests/memory/test_sparing.py` has a writer tell of its work in six ways before a release and a crash. The simulator tracks who can know of each store, and has five planted bugs for these rules.
