@@ -137,6 +137,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [Keeping pids inside a node's range](decisions/pid-ranges.md)
 - [Entering a node](decisions/entering-a-node.md)
 - [Spreading a suite's workers](decisions/spreading-workers.md)
+- [Polling for a spread worker's next call](decisions/polling-for-forwarded-calls.md)
 - [Guarding the agent against its own users](decisions/guarding-the-agent.md)
 - [Bringing ssh logins into Keyspan](decisions/ssh-logins.md)
 - [Packaging and stopping](decisions/packaging.md)
@@ -499,6 +500,8 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [spin-livelock](bugs/spin-livelock.md) | A spin lock never reached another node if its holder locked again at once |
 | [spin-lock-out-of-order](bugs/spin-lock-out-of-order.md) | A spin lock behind a global pointer no longer passed in order |
 | [spread-output](bugs/spread-output.md) | A spread worker's output came late, torn or not at all |
+| [spread-locks-and-copies](bugs/spread-locks-and-copies.md) | A spread worker's locks excluded nobody, and copied descriptors kept the weak rules |
+| [killed-worker-gave-a-reason](bugs/killed-worker-gave-a-reason.md) | A worker that was killed as it started said that it would stay |
 | [stack-flag-fools-proof](bugs/stack-flag-fools-proof.md) | A stop flag on the stack was taken for a constant, so a crash lost pages that a loop never reached |
 | [steered-loop-risks-pages](bugs/steered-loop-risks-pages.md) | A loop that another process cuts short leaves unwritten pages at risk |
 | [summaries-trusted-too-much](bugs/summaries-trusted-too-much.md) | Summaries of loops assumed what legal C can break, and a crash lost released pages |

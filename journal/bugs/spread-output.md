@@ -2,6 +2,7 @@
 
 A model tester found or took up these faults in [spreading](../decisions/spreading-workers.md), before its first release. The tests are in `spread.streams`, but for the keyring's.
 The packet pipes under "Records were torn" have been deleted; [the last part](#making-each-call-on-the-real-file) says what replaced them.
+[Locks and copied descriptors](spread-locks-and-copies.md) were mended later, and [the calls made faster](../decisions/polling-for-forwarded-calls.md).
 
 ## A call overtook the output
 A worker wrote a result to a forwarded file and then called `semop`. Its master found the file short. If the master then killed the worker's group, 95,200 of 300,000 bytes never came.
@@ -65,9 +66,9 @@ That is 0.3 to 0.55 ms for each call, which wakes eight or nine processes in tur
 The guest's group has no id inside the node, so the agent's relay cannot name it. The runner now starts a relay of its own and puts it in the group. The agent lends it the sender's pid, so that two relays never need that at once.
 A sender that runs on the same node has the pid itself, and its signal still shows 0.
 
-## Open: a forwarded file's `flock` excludes nobody
+## A forwarded file's `flock` excluded nobody
 A model tester compared 129 jobs with the kernel, and then read the FUSE server. It refuses record locks, but `flock` never reaches it, so the worker's kernel locks the FUSE file alone. The earlier pipes had the same fault.
-Refusing it would break a worker that locks a standard output which all workers share, where the lock always succeeds on one machine too. The stand-in should take the lock, in a wait that a signal can end; that is not built.
+Refusing it would break a worker that locks a standard output which all workers share, where the lock always succeeds on one machine too. The stand-in should take the lock, in a wait that a signal can end, as it [now does](spread-locks-and-copies.md).
 glibc's `aio_write` falls back to `write` when `pwrite` gives ESPIPE, so its offset is ignored in silence.
 
 The tester also timed 20,000 writes of 40 bytes, three times each, on four cores of a busy guest. Those to a file went from 0.12 s to 9.7-14.7 s, and those to a pipe from 0.09 s to 7.3-8.0 s, or 0.09 s with `--fast-pipes`.

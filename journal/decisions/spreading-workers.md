@@ -82,7 +82,7 @@ Earthworm's `startstop` ran `tankplayer` and `sniffwave` on two other nodes, wit
 They also passed with 18 busy loops on their 3 cores. A killed runner or warden, a stopped agent and a shutdown were each tried once, and have no test: the workers looked killed, and a surviving parent saw their undo.
 
 ## What is left
-- **Shared offsets of other files than standard output.** [Forwarded files](../bugs/spread-output.md) could carry them, but lack `pread`, `mmap` and locks, so such workers still stay.
+- **Shared offsets of other files than standard output.** [Forwarded files](../bugs/spread-output.md) could carry them, but lack `mmap` and seeks through copied descriptors, so such workers still stay.
 - **A terminal.** The runner would make a pseudo-terminal, and copy modes and size.
 - **Later changes.** A guest's `setpgid`, `setsid` and `setuid` could be repeated by its stand-in, and `/proc/PID` be mirrored from the host.
 - **Root's own Landlock rules, and secure bits that have not yet taken effect,** are not seen by the comparison. Other users need `no_new_privs` for Landlock, which is.
