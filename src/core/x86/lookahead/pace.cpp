@@ -13,7 +13,9 @@ constexpr uint64_t kBudgetOfARead = 8000;     // in which to come to a write
 constexpr uint64_t kStepsToBegin = 300;
 constexpr uint64_t kStepsToHandOver = 1700;  // two wake-ups, and a list of the mappings
 constexpr unsigned kMostFailures = 13;
-constexpr unsigned kFailuresOfAReader = 6;  // for one proof that finds no write at all
+constexpr unsigned kFailuresOfAReader = 6;    // for one proof that finds no write at all
+constexpr unsigned kFailuresOfALonePage = 3;  // at a place whose proofs have never paid
+constexpr size_t kMostReaders = 8;
 constexpr size_t kMostSites = 4096;
 constexpr unsigned kMostPlacesAtOneRip = 8;
 
@@ -37,6 +39,13 @@ std::optional<Pace::Plan> Pace::on_miss(uint64_t rip, uint64_t stack, uint64_t a
   Place place(rip, stack);
   if (!sites_.contains(place) && places_at_[rip]++ >= kMostPlacesAtOneRip) place.second = 0;
   Site& site = sites_[place];
+  readers_before_ = writes ? std::exchange(readers_, {}) : std::vector<Place>();
+  if (!writes && !site.has_paid) {
+    std::erase(readers_, place);
+    if (readers_.size() == kMostReaders) readers_.erase(readers_.begin());
+    readers_.push_back(place);
+    return std::nullopt;
+  }
   if (site.budget == 0) site.budget = writes ? kFirstBudget : kBudgetOfARead;
   if (site.until_exploring > 0) --site.until_exploring;
   if (site.until_trying > 0) --site.until_trying;
@@ -80,10 +89,14 @@ void Pace::on_proof(const Proof& proof, uint64_t saved) {
   }
   if (saved * kStepsForAMiss >= cost) {
     site.failures = 0;
+    site.has_paid = true;
+    for (const Place& reader : readers_before_) sites_[reader].has_paid = true;
     return;
   }
   // The last page of a sweep proves nothing, so the first failures cost no rest to speak of.
-  site.failures = std::min(site.failures + (proof.writes.empty() ? kFailuresOfAReader : 1), kMostFailures);
+  const unsigned failures = site.has_paid || saved > 0 ? 1 : kFailuresOfALonePage;
+  site.failures =
+      std::min(site.failures + (proof.writes.empty() ? kFailuresOfAReader : failures), kMostFailures);
   site.rest = (cost << site.failures) / 8 / kStepsForAMiss;
 }
 

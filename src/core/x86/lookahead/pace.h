@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <optional>
+#include <vector>
 
 #include "x86/lookahead/process.h"
 
@@ -11,6 +12,9 @@ namespace keyspan::x86::ahead {
 // Decides which of a thread's misses get a proof, and how far it goes. Now and then one *explores* as far as
 // it can. The others from that place in the code stop soon after where it found its last pages. Less and less
 // is spent on a place where proofs cost more than the waits that they save.
+//
+// A first proof takes milliseconds, and most readers would gain nothing. So a place that reads gets none
+// until one of its misses has been followed by a write whose proof paid.
 class Pace {
  public:
   // A proof that takes no more is quicker than waking another thread to make it.
@@ -35,6 +39,7 @@ class Pace {
     uint64_t budget = 0;
     uint64_t rest = 0;  // misses to let pass
     unsigned failures = 0;
+    bool has_paid = false;  // its own proof, or that of a write that came next
 
     uint64_t until_exploring = 0;  // misses
     unsigned explorations = 0;
@@ -48,6 +53,8 @@ class Pace {
 
   absl::flat_hash_map<Place, Site> sites_;
   absl::flat_hash_map<uint64_t, unsigned> places_at_;  // by rip
+  std::vector<Place> readers_;                         // that have missed since the last write did
+  std::vector<Place> readers_before_;                  // the same as of the last miss, if that was a write
   Place planned_;
   bool explores_ = false;
   uint64_t last_page_ = 0;
