@@ -266,6 +266,32 @@ TEST(KeptProofs, ServeAgainUnlessAnInputThatMattersHasChanged) {
   EXPECT_EQ(prove(4, 513).writes, std::vector<Span>({{0x1000'1000, 0x1004'2000}}));
 }
 
+TEST(DecodedCode, FollowsAChangeToTheEndOfAnInstructionInTheNextPage) {
+  area = reinterpret_cast<char*>(0x1000'0000);
+  const std::string_view code = ASSEMBLE("mov [rdi], al; mov [rdi+0x2000], al; syscall");
+  alignas(kPageSize) static std::array<char, 2 * kPageSize> text;
+  char* const start = &text[kPageSize - 100];
+  code.copy(start, code.size());
+  Write write;
+  write.registers.general[kRsp] = 0x2000'0800;
+  write.registers.general[7] = 0x1000'0000;
+  LookAhead ahead;
+  const auto count_runs = [&](const char* from) {
+    write.registers.rip = reinterpret_cast<uint64_t>(from);
+    Snapshot process(write);
+    return ahead.prove(process, write.registers, 0x1000'0000, {60'000}).writes.size();
+  };
+  EXPECT_EQ(count_runs(start), 2);
+
+  // A short jump, whose distance is the only byte of the second page that runs.
+  text[kPageSize - 1] = '\xeb';
+  text[kPageSize] = -101;
+  EXPECT_EQ(count_runs(start), 2);
+  EXPECT_EQ(count_runs(&text[kPageSize - 1]), 2);
+  text[kPageSize] = -99;
+  EXPECT_EQ(count_runs(&text[kPageSize - 1]), 1);
+}
+
 TEST_F(Foresee, IsNotFooledByALoopThatEndsEarly) {
   // On data; as a narrow counter wraps; as its step grows; as it overwrites its own bound; on parity.
   for (const std::string_view code :

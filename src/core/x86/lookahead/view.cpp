@@ -50,8 +50,12 @@ bool View::copy(uint64_t address, void* out, size_t size) {
     if (page == nullptr) return false;
     const size_t offset = address % kPageSize, part = std::min(size, kPageSize - offset);
     std::memcpy(to, &page->bytes[offset], part);
-    for (size_t word = offset / Evidence::kWord; word * Evidence::kWord < offset + part; ++word)
-      page->used[word] = true;
+    if (part == kPageSize) {
+      page->used.set();
+    } else {
+      for (size_t word = offset / Evidence::kWord; word * Evidence::kWord < offset + part; ++word)
+        page->used[word] = true;
+    }
     to += part, address += part, size -= part;
   }
   return true;
@@ -62,15 +66,17 @@ Value View::original(uint64_t address, unsigned size) {
   return copy(address, &value.now, size) ? value : kUnknown;
 }
 
-std::string View::code_at(uint64_t address) {
+std::string View::code_at(uint64_t address, size_t size) {
   const Region where = region(address);
   if ((where.kind != Kind::Steady && where.kind != Kind::Code) || where.writable) return "";
-  std::string bytes(std::min(kPageSize + kLongestInstruction, where.end - address), 0);
+  std::string bytes(std::min(size, where.end - address), 0);
   return copy(address, bytes.data(), bytes.size()) ? bytes : "";
 }
 
 bool View::check(CodePage& page) {
-  if (page.checked != code_.proofs && code_at(page.address) != page.bytes) return code_.stale = true, false;
+  if (page.checked != code_.proofs &&
+      code_at(page.address, std::max(page.bytes.size(), kPageSize)) != page.bytes)
+    return code_.stale = true, false;
   page.checked = code_.proofs;
   return true;
 }
@@ -80,7 +86,10 @@ Op* View::op_at(uint64_t rip) {
   if (added) {
     const uint64_t address = rip / kPageSize * kPageSize;
     CodePage& page = code_.pages[address];
-    if (page.checked == 0) page = {address, code_.proofs, code_at(address)};
+    if (page.checked == 0) page = {address, code_.proofs, code_at(address, kPageSize)};
+    const uint64_t next = address + kPageSize;
+    if (page.bytes.size() == kPageSize && rip + kLongestInstruction > next && region(address).end > next)
+      page.bytes += code_at(next, kLongestInstruction);
     entry->second =
         decode_op(std::string_view(page.bytes).substr(std::min(page.bytes.size(), rip - address)), rip);
     entry->second.page = &page;

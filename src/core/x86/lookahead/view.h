@@ -18,7 +18,7 @@ using Kind = Region::Kind;
 struct CodePage {
   uint64_t address = 0;
   uint64_t checked = 0;  // in which proof
-  std::string bytes;     // with the start of the next page
+  std::string bytes;     // with the start of the next page, once an instruction may reach that
 };
 
 // Whether a function takes an address in its own frame.
@@ -97,7 +97,7 @@ class View {
   };
 
   Page* page_at(uint64_t address);
-  std::string code_at(uint64_t address);
+  std::string code_at(uint64_t address, size_t size);
   bool check(CodePage& page);
 
   Process& process_;
