@@ -25,6 +25,7 @@ constexpr Duration kFirstHoldBack = 250ms;
 constexpr Duration kFirstReport = 2s;
 constexpr Duration kBetweenReports = 1min;
 constexpr size_t kMostNamed = 8;
+constexpr unsigned kWidestGap = 16;  // in pages, which cost as much to count as one more run
 
 Duration retry_after(Duration waited) { return std::clamp<Duration>(waited / 8, 50us, 100ms); }
 
@@ -141,17 +142,16 @@ IoHolds::Found IoHolds::find(const Leaving& leaving, const PageSet& pages) {
   Found found;
   if (pages.none()) return found;
   const SegmentFile& file = segments_.file(leaving.segment);
-  const unsigned first = pages.next(0);
-  unsigned end = first;
-  pages.for_each_run([&](unsigned, unsigned run_end) { end = run_end; });
-  const std::span<const PageRefs> counts = file.refs({leaving.first + first, end - first});
-  for (unsigned place = first; place < end; ++place) {
-    const PageRefs& refs = folios_[place] = counts[place - first];
-    if (refs.held_for_io != 0) found.held_for_io |= PageSet::of(place);
-    if (refs.held_for_io != 0 || (refs.extra > 0 && leaving.written.has(place)) ||
-        (file.has_stash() && file.stashed({leaving.first + place, 1})))
-      found.busy |= PageSet::of(place);
-  }
+  (pages | pages.gaps(kWidestGap, PageSet::all())).for_each_run([&](unsigned first, unsigned end) {
+    const std::span<const PageRefs> counts = file.refs({leaving.first + first, end - first});
+    for (unsigned place = first; place < end; ++place) {
+      const PageRefs& refs = folios_[place] = counts[place - first];
+      if (refs.held_for_io != 0) found.held_for_io |= PageSet::of(place);
+      if (refs.held_for_io != 0 || (refs.extra > 0 && leaving.written.has(place)) ||
+          (file.has_stash() && file.stashed({leaving.first + place, 1})))
+        found.busy |= PageSet::of(place);
+    }
+  });
   for (const Space* space : segments_.users(leaving.segment)) {
     const PageRange late = space->late_pages(leaving.segment, {leaving.first, kExtentPages});
     if (late.count != 0) found.busy |= PageSet::span(late.first - leaving.first, late.end() - leaving.first);
