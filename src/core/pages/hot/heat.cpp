@@ -25,6 +25,7 @@ constexpr Duration kTickUnpinned = 4ms;
 constexpr Duration kTickPinned = 10ms;
 
 constexpr Duration kShortestRest = 250ms;
+constexpr Duration kRestAfterFetches = 2s;  // from the second failure on
 constexpr Duration kLongestRest = 16s;
 constexpr Duration kSuccess = 1s;  // a pin that lasted this long was no mistake
 
@@ -63,6 +64,12 @@ void Heat::Entry::pin(WallTime now) {
   pinned = true;
   since = charged_at = now;
   credit = kToPin;
+  served = 0;
+}
+
+void Heat::Entry::charge_fetch(int64_t amount, WallTime now) {
+  --served;
+  charge(amount, now);
 }
 
 void Heat::Entry::charge(int64_t amount, WallTime now) {
@@ -78,7 +85,8 @@ void Heat::Entry::charge(int64_t amount, WallTime now) {
   if (!pinned || (credit > 0 && !ran_out)) return;
 
   KS_PROBE("pages: a page is unpinned");
-  rest = ended - since >= kSuccess ? Duration::zero() : std::clamp(2 * rest, kShortestRest, kLongestRest);
+  const Duration least = served < 0 && rest > Duration::zero() ? kRestAfterFetches : kShortestRest;
+  rest = ended - since >= kSuccess ? Duration::zero() : std::clamp(2 * rest, least, kLongestRest);
   pinned = false;
   since = ended;
   credit = 0;
@@ -116,6 +124,7 @@ bool Heat::count_remote_exec(SegmentId segment, PageIndex page, const Origin& fr
   if (entry == nullptr || !entry->pinned) return false;
   const bool miss = entry->would_miss(from, stored);
   if (miss) entry->count(from.node, now);
+  ++entry->served;
   entry->charge(miss ? 1 - kMiss : 1, now);
   return miss;
 }
@@ -125,7 +134,7 @@ void Heat::count_copies(const ExtentId& extent, const PageSet& pages, const Orig
     if (!entry.pinned || !entry.is_in(extent) || !pages.has(place_of(entry.page))) continue;
     // Between two nodes no writers queue, so a page that is copied may as well move.
     if (entry.nodes.size() <= 2) entry.charge(kMove, now);
-    if (!entry.would_miss(from, false)) entry.charge(kCopy, now);
+    if (!entry.would_miss(from, false)) entry.charge_fetch(kCopy, now);
   }
 }
 
@@ -140,7 +149,7 @@ void Heat::count_burst(const ExtentId& extent, const PageSet& pages, const Origi
 void Heat::count_moves(const ExtentId& extent, const PageSet& pages, WallTime now) {
   for (Entry& entry : entries_) {
     if (!entry.pinned || !entry.is_in(extent) || !pages.has(place_of(entry.page))) continue;
-    entry.charge(kMove, now);
+    entry.charge_fetch(kMove, now);
   }
 }
 

@@ -16,7 +16,7 @@ namespace keyspan::pages {
 // A page that is asked for often is pinned, with a little credit. Each remote execution spends credit, and so
 // do time and moves. A remote execution that would have been a miss earns more than it spends. The page is
 // unpinned when the credit is gone, and if that came soon, it is left alone for twice as long as the last
-// time.
+// time, or longer if it was fetched more often than visited.
 class Heat {
  public:
   // A request has to take the page from another node. A remote execution would have spared its thread
@@ -58,6 +58,7 @@ class Heat {
     Duration rest{};                       // after `since`, before it may be pinned again
     absl::btree_set<Incarnation> holders;  // would have copies, if it were not pinned
     Incarnation last_burst = kNoIncarnation;
+    int64_t served = 0;  // remote executions since it was pinned, less the fetches that it was charged for
 
     bool is_in(const ExtentId& extent) const { return ExtentId::of(segment, page) == extent; }
     uint32_t rate(int64_t now) const;
@@ -65,8 +66,9 @@ class Heat {
     bool would_miss(const Origin& from, bool stores);
     void pin(WallTime now);
     void charge(int64_t amount, WallTime now);
+    void charge_fetch(int64_t amount, WallTime now);
     KS_FIELDS(segment, page, second, current, previous, nodes, pinned, since, charged_at, credit, rest,
-              holders, last_burst)
+              holders, last_burst, served)
   };
 
   Entry* find(SegmentId segment, PageIndex page);

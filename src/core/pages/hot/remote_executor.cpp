@@ -40,8 +40,14 @@ bool RemoteExecutor::choose(Fault& fault) {
   const unsigned place = place_of(fault.page);
   if (holding != nullptr && holding->allowing(fault.access).has(place)) return false;
   if (!pins_.has(fault)) return holding == nullptr || !holding->asked().has(place);
+  const bool walks = walks_.on_fault(fault, now);
   if (pins_.take_copy(fault)) {
     fault.wants_copy = true;
+    fault.may_exec_remotely = false;
+    return false;
+  }
+  if (walks) {
+    KS_PROBE("pages: a walk takes a pinned page");
     fault.may_exec_remotely = false;
     return false;
   }
@@ -62,6 +68,11 @@ bool RemoteExecutor::divert(Fault& fault) {
   return true;
 }
 
+void RemoteExecutor::end_interval(uint32_t thread) {
+  sections_.end(thread);
+  walks_.forget(thread);
+}
+
 Pace& RemoteExecutor::pace_of(const Fault& fault) {
   Pace& pace = paces_.try_emplace(fault.thread, fault.segment, fault.page).first->second;
   if (!pace.follows(fault)) pace = Pace(fault.segment, fault.page);
@@ -71,6 +82,7 @@ Pace& RemoteExecutor::pace_of(const Fault& fault) {
 void RemoteExecutor::on_grant(const Holding& holding, const Moment& moment) {
   heard_[holding.shard] = {moment, clock_.now()};
   for (const Fault& fault : holding.faults) {
+    walks_.on_answer(fault.thread, clock_.now());
     if (fault.in_burst) pace_of(fault).on_fetched(clock_.now());
   }
 }
@@ -149,6 +161,8 @@ void RemoteExecutor::on_result(const RemoteExecResult& result) {
     heard_[home_of(fault)] = {result.moment, clock_.now()};
     pace_of(fault).on_result(result, clock_.now());
   }
+  walks_.on_answer(fault.thread, clock_.now());
+  if (result.waiting_since || result.awaited) walks_.forget(fault.thread);
   sections_.on_result(fault.thread, result.effect.stored && result.contended);
   if (!result.registers) sections_.on_fault(fault, false);
   open_.erase(result.token);
@@ -166,6 +180,7 @@ void RemoteExecutor::on_shard_lost(ShardId shard) {
 
 void RemoteExecutor::clear() {
   sections_ = {};
+  walks_ = {};
   pins_ = {};
   paces_.clear();
   heard_.clear();

@@ -6,6 +6,7 @@
 #include "pages/hot/pace.h"
 #include "pages/hot/pins.h"
 #include "pages/hot/short_sections.h"
+#include "pages/hot/walks.h"
 #include "pages/writeback/outbox.h"
 
 namespace keyspan::pages {
@@ -21,6 +22,9 @@ class RemoteExecutor {
   bool may_divert(const Fault& fault) const { return pins_.has(fault) || is_in_short_section(fault); }
 
   ShortSections& sections() { return sections_; }
+
+  // The thread has made a call, or has ended.
+  void end_interval(uint32_t thread);
 
   // The shard will not send these pages. The faults that may execute remotely do so.
   void on_pinned(Holding& holding, const PageSet& pages, const Moment& moment);
@@ -60,6 +64,7 @@ class RemoteExecutor {
   Pins& pins_;
   CacheStats& stats_;
   ShortSections sections_;
+  Walks walks_;
   absl::btree_map<uint32_t, Pace> paces_;  // by thread
   absl::btree_map<ShardId, Heard> heard_;
   absl::btree_map<Token, Fault> open_;

@@ -20,7 +20,8 @@ class FakeMemory final : public Memory {
 
   // Tries one access. Returns the page's bytes, to be used at once; or null, and then the thread has
   // faulted: try again once it is Running. It is Failed if it got SIGBUS.
-  char* touch(Cache& cache, uint32_t thread, SegmentId segment, PageIndex page, Access access) {
+  char* touch(Cache& cache, uint32_t thread, SegmentId segment, PageIndex page, Access access,
+              uint16_t offset = 0) {
     KS_CHECK(state(thread) != State::Waiting);
     threads_[thread] = {State::Running, true};
     if (auto found = pages_.find({segment, page}); found != pages_.end()) {
@@ -29,7 +30,9 @@ class FakeMemory final : public Memory {
         return stored.bytes.data();
     }
     threads_[thread].state = State::Waiting;
-    cache.fault({segment, page, access, thread, 0, on_begin_remote_exec != nullptr, thread});
+    Fault fault{segment, page, access, thread, 0, on_begin_remote_exec != nullptr, thread};
+    fault.offset = offset;
+    cache.fault(fault);
     return nullptr;
   }
 

@@ -76,6 +76,40 @@ TEST_F(Pinning, ThreadsThatWorkBetweenAccessesFetchNothing) {
   EXPECT_EQ(crowd_.growth(&CacheStats::misses, 1s), 0);
 }
 
+class Walking : public Pinning, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(UpAndDown, Walking, testing::Values(4, -4));
+
+TEST_P(Walking, FetchesEachArrayAndACrashLosesNoReleasedWrite) {
+  start_all({.pages = 3, .write_percent = 100});
+  crowd_.stop();
+  const CacheStats& stats = cluster_.nodes[0].cache.stats();
+  const CacheStats before = stats;
+  crowd_.start(0, {.gap = 0us, .pages = 3, .write_percent = 100, .stride = GetParam()});
+  ASSERT_TRUE(cluster_.run_until([&] { return stats.moves == before.moves + 3; }));
+  EXPECT_GT(stats.remote_execs, before.remote_execs);
+  EXPECT_LE(stats.remote_execs - before.remote_execs, 3 * 4);
+
+  crowd_.stop();
+  cluster_.save(0);
+  cluster_.expel(0);
+  crowd_.start(1, {.pages = 3});
+  cluster_.run_for(100ms);
+  crowd_.stop();
+  EXPECT_EQ(crowd_.bus_errors, 0);
+  for (const auto& [page, counter] : crowd_.counters) EXPECT_EQ(counter.reached, counter.begun);
+}
+
+TEST_F(Pinning, ThreadsThatWorkBetweenElementsDoNotWalk) {
+  start_all({.gap = 4ms, .write_percent = 100, .stride = 4});
+  EXPECT_EQ(crowd_.growth(&CacheStats::misses, 1s), 0);
+}
+
+TEST_F(Pinning, APageThatMostVisitorsMustFetchIsLeftAloneForLong) {
+  start_all({.write_percent = 100, .unfit_percent = 80});
+  cluster_.run_for(400ms);
+  EXPECT_EQ(crowd_.growth(&CacheStats::remote_execs, 1500ms), 0);
+}
+
 TEST_F(Pinning, ARemoteExecDoesNotQueueBehindBursts) {
   for (size_t node = 1; node < 6; ++node) crowd_.start(node, {.gap = 0us, .write_percent = 100});
   crowd_.start(0, {});

@@ -15,6 +15,7 @@ class Crowd {
     PageIndex pages = 1;
     unsigned write_percent = 50;
     unsigned unfit_percent = 0;  // of remote executions turn out to need the page
+    int stride = 0;              // between the offsets that its faults report
   };
 
   explicit Crowd(TestCluster& cluster) : segment(cluster.add_segment(kExtentPages)), cluster_(cluster) {
@@ -87,6 +88,7 @@ class Crowd {
     PageIndex page = 0;
     uint64_t amount = 0;
     uint64_t least = 0;
+    uint16_t offset = 0;
   };
 
   void schedule(uint32_t id, Duration delay) {
@@ -107,12 +109,13 @@ class Crowd {
       if (stopping_) return void(threads_.erase(id));
       thread.busy = true;
       thread.page = cluster_.below(thread.habit.pages);
+      thread.offset = (thread.offset + thread.habit.stride) % kPageSize;
       thread.amount = cluster_.below(100) < thread.habit.write_percent ? 1 : 0;
       thread.least = counters[thread.page].reached;
       counters[thread.page].begun += thread.amount;
     }
     const Access access = thread.amount != 0 ? Access::Write : Access::Read;
-    if (char* bytes = node.memory.touch(node.cache, id, segment, thread.page, access))
+    if (char* bytes = node.memory.touch(node.cache, id, segment, thread.page, access, thread.offset))
       finish(thread, run_here(fetch_and_add(0, thread.amount), bytes));
   }
 

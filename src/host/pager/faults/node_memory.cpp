@@ -41,6 +41,7 @@ AddressSpaceId space_of(uint64_t cookie) { return AddressSpaceId{cookie >> kPage
 void NodeMemory::on_trap(Space& space, const Mapping& mapping, const Trap& trap) {
   Fault fault{mapping.segment, mapping.page_at(trap.address), trap.access, trap.thread,
               cookie_for(space, trap.address)};
+  fault.offset = trap.address % kPageSize;
   fault.process = spaces_.owner(space.id()).pid;
   fault.unidentified = spaces_.owner(space.id()).process == 0;
   if (mapping.is_private() && trap.access == Access::Write) {
