@@ -21,6 +21,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [Putting a page shard's head at its writer](decisions/heads-at-writers.md)
 - [Moving a hot shard off a slow machine](decisions/leaving-slow-machines.md)
 - [Short critical sections, and copies of pinned pages](decisions/short-critical-sections.md)
+- [Walks through pinned pages, and proofs for readers](decisions/walks-and-readers.md)
 
 ### The council
 
@@ -188,6 +189,8 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [Where the farm, the transpose and a ring spend their time](measurements/farm-and-transpose.md)
 - [What holding calls and exits costs](measurements/cost-of-the-holds.md)
 - [Where the time of untuned programs goes](measurements/irregular-programs.md)
+- [Why three untuned programs seemed to collapse](measurements/processing-programs.md)
+- [The goals for writing to shared memory, and what stops each](measurements/page-goals.md)
 - [What proofs, sparing and three hops gained together](measurements/proofs-and-three-hops.md)
 - [The customer's load with servers and real locks](measurements/requests-and-locks.md)
 - [The floor of a held call](measurements/floor-of-a-held-call.md)

@@ -45,7 +45,7 @@ On 32 idle cores, readers' p99 in `bench/run hot-sums` rose from 1.4, 1.2 and 1.
   That hardly helped: a run then made 141 visits beside 6,769 misses, where it had made 132 beside 5,319. So the visits may come from brief pins instead. We did not find out.
 - Each process's first ten or so read misses spent 2 to 4 ms looking for a proof. That is not mended here.
 
-The p99 was not measured again on idle cores, and this loss is still open.
+[A later entry](walks-and-readers.md#the-readers-of-hot-sums) traces both, and wins the p99 back.
 
 ## Copies of pinned pages
 Two programs load a hot page far more often than they store to it. `evolution` has a table of results that each rank reads 30 times for each store, and PSRDADA's ring header took 12 visits for each buffer, 10 of them loads.

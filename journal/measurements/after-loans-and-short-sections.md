@@ -22,7 +22,7 @@ dbe3bd85 and d94b2c82 ran in turn, three times each, on 32 idle cores with defau
 
 The farm depends much on its seed: with 89 it went [from 5.2 to 3.2](farm-and-transpose.md).
 
-A model that had not read the page code wrote the held-out set. Three of its five programs did not finish, so their answers were not checked here. Nobody has looked for the cause yet. The gains on the suite hardly carry over to it.
+A model that had not read the page code wrote the held-out set. Three of its five programs did not finish, so their answers were not checked here. [A later entry](processing-programs.md) has the cause. The gains on the suite hardly carry over to it.
 
 | µs | Before | After |
 |---|---|---|
