@@ -24,3 +24,6 @@ so the 150 ms limit is gone.
 **Tests.** `tests/cli/test_thaws.py` holds the page back with the program's own userfaultfd, so it needs no timing. Before the fix, `write` gave 219,264 of 1,048,576 bytes. Static programs were already right, since their tracer never leaves.
 
 **Cost.** A thaw can be about 40 ms later if a thread is stuck in the kernel. No debugger can attach to such a thread until its call ends.
+
+**It came back once, for every buffer.** A later change built a path in a `std::string` as it examined a transfer's file. The warden's processes may not allocate, because they have dropped their copy of the agent's heap.
+No test noticed: the tests of thaws use a stand-in agent, whose heap is too small to be dropped. The stress test's own script did. The blackout test in `tests/cli/test_drill.py` now has a blocked `write` under a real agent.

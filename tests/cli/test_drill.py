@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import subprocess
 import sys
 import time
 
@@ -78,8 +79,10 @@ def test_a_crashed_node_is_silent_until_restarted(cluster, folder, node, options
     eventually(lambda: serves(cluster, node))
 
 
-def test_a_blackout_freezes_programs_and_kills_none(cluster, folder):
+def test_a_blackout_freezes_programs_and_kills_none_and_cuts_no_write(cluster, folder):
     spinners = [Spinner(cluster, node, folder, "spin-on-segment") for node in [0, 3]]
+    writer = cluster.start(3, ["perl", "-e", "syswrite STDOUT, 'x' x 2**20"], stdout=subprocess.PIPE)
+    assert writer.stdout.read(1) == "x"
     cluster.drill("blackout")
     for spinner in spinners:
         spinner.wait_until_frozen()
@@ -88,6 +91,7 @@ def test_a_blackout_freezes_programs_and_kills_none(cluster, folder):
     for spinner in spinners:
         spinner.wait_until_running()
     assert "programs frozen" in (cluster.directory / "node3/log").read_text()
+    assert 1 + len(writer.stdout.read()) == 2**20
 
 
 @pytest.mark.parametrize("fault, remedy", [(["pause", 3], ["resume", 3]), (["cut", 3], ["heal"])])

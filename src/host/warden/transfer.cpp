@@ -1,6 +1,5 @@
 #include "warden/transfer.h"
 
-#include <fmt/format.h>
 #include <linux/aio_abi.h>
 #include <poll.h>
 #include <sys/ioctl.h>
@@ -16,7 +15,6 @@
 
 #include "os/event_loop.h"
 #include "os/pidfd.h"
-#include "os/proc.h"
 #include "os/ptrace.h"
 #include "warden/lines.h"
 
@@ -173,11 +171,12 @@ bool Transfer::waits_for_all() {
   const uint64_t call = first_.orig_rax;
   if (call == SYS_getrandom || call == SYS_io_getevents) return true;
   // From the cache, and with no copy to close, since the file's server may be waiting for the agent.
-  const auto descriptor = static_cast<int>(first_.rdi);
-  const std::string path = fmt::format("/proc/{}/fd/{}", thread_, descriptor);
+  const auto descriptor = static_cast<uint32_t>(first_.rdi);
+  const ShortPath path("/proc/", thread_, "/fd/", descriptor);
   struct statx kind{};
   if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE, &kind) != 0 ||
-      (os::flags_of(thread_, descriptor) & O_NONBLOCK) != 0)
+      (proc_field("/proc/", thread_, ShortPath("/fdinfo/", descriptor).c_str(), "flags:", 8) & O_NONBLOCK) !=
+          0)
     return false;
   if (call == SYS_read) return S_ISCHR(kind.stx_mode) && kind.stx_rdev_major == kMemoryDevices;
   if (!S_ISSOCK(kind.stx_mode)) return !S_ISREG(kind.stx_mode) || call == SYS_sendfile;
