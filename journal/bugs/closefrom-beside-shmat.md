@@ -12,3 +12,11 @@ A thread's first call is repeated in the same way. It also receives two descript
 The [reference](../../docs/reference.md) says so. Wrapping `close` was rejected, since it would stop a static program at each one.
 
 **Test.** `test_calls_outlast_a_thread_that_keeps_closing_every_descriptor` in `clients.held_calls`.
+
+## A closed connection that looked open
+
+The test then failed once in about 25 runs on overloaded cores, with "the agent hung up". The shim judged that its connection was open if that number still had `FD_CLOEXEC`. But when the close fell inside the ioctl that makes the userfaultfd, the userfaultfd got the connection's number. That ioctl comes once in a process's life, so the test had one chance in each run.
+
+A request that fails with ENOTSOCK or EBADF now counts as closed, and the attach starts again. `meddler fresh` aims a close at the first attach of each of 30 processes. It failed in 25 of 25 runs before the fix, and in none of more than 80 after it.
+
+Asking the descriptor for its socket type was set aside. Under a filter that refuses `getsockopt`, each failed `shmat` would have been repeated for ever.

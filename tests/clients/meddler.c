@@ -1,8 +1,10 @@
 // meddler close: one thread attaches a segment over and over, while another keeps closing every descriptor.
 // meddler first: new threads make their first calls beside such a thread.
+// meddler fresh: new processes make their first attaches beside such a thread.
 // meddler lock: locks all memory while it has the view of an attachment that is gone.
 
 #include <err.h>
+#include <fcntl.h>
 #include <pthread.h>
 #include <signal.h>
 #include <string.h>
@@ -46,6 +48,27 @@ static void attach_beside_closes(int id) {
   expect_no_attachment(id);
 }
 
+static void* close_when_two_are_open(void* spins) {
+  while (fcntl(4, F_GETFD) < 0) continue;
+  for (volatile int left = *(int*)spins; left > 0; --left) continue;
+  closefrom(3);
+  return NULL;
+}
+
+static void attach_first_beside_closes(int id) {
+  for (int spins = 0; spins < 3000; spins += 100) {
+    if (fork() == 0) {
+      pthread_t closer = 0;
+      closefrom(3);
+      shmctl(id, IPC_STAT, &(struct shmid_ds){0});
+      pthread_create(&closer, NULL, close_when_two_are_open, &spins);
+      _exit(*attach(id));
+    }
+    int status = 0;
+    if (wait(&status) < 0 || status != 0) errx(1, "a child has failed");
+  }
+}
+
 static void* post(void* set) {
   if (semop(*(int*)set, &(struct sembuf){0, 1, 0}, 1) != 0) err(1, "semop");
   return NULL;
@@ -82,10 +105,11 @@ static void lock_beside_an_old_view(int id) {
 }
 
 int main(int count, char** words) {
-  if (count != 2) errx(2, "usage: meddler close|first|lock");
+  if (count != 2) errx(2, "usage: meddler close|first|fresh|lock");
   const int id = shmget(IPC_PRIVATE, kSize, 0600);
   if (strcmp(words[1], "close") == 0) attach_beside_closes(id);
   if (strcmp(words[1], "first") == 0) call_first_beside_closes();
+  if (strcmp(words[1], "fresh") == 0) attach_first_beside_closes(id);
   if (strcmp(words[1], "lock") == 0) lock_beside_an_old_view(id);
   return shmctl(id, IPC_RMID, NULL);
 }

@@ -59,6 +59,9 @@ long PagerLink::ask(pager::Request request, int send, int* received) {
       size = receive_packet(socket_, &reply, sizeof(reply), descriptors);
     }
     if (size != sizeof(reply)) {
+      // The number of a closed connection may have gone to this call's userfaultfd, and so look open.
+      if (size == -ENOTSOCK) socket_ = -1;
+      if (answered_ && (size == -ENOTSOCK || size == -EBADF)) was_closed_ = true;
       if (answered_ && was_closed()) return -EBADF;
       if (answered_) die("the agent hung up during a shared memory call; see its log");
       hang_up();  // it has too many connections
