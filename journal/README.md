@@ -166,6 +166,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [150 machines at 0.4.0](measurements/150-machines-at-0.4.0.md)
 - [150 machines, with three-hop calls](measurements/150-machines.md)
 - [1,000 machines](measurements/1000-machines.md)
+- [Calls and crashes: 0.6.0 against 0.5.0](measurements/calls-in-0.6.0.md)
 - [Whole programs after sweeps, short proofs and short critical sections](measurements/after-loans-and-short-sections.md)
 - [One harness for Keyspan and the peer](measurements/benchmark-method.md)
 - [Calls in round trips](measurements/calls-in-round-trips.md)

@@ -147,3 +147,24 @@ At 7d9696f, on 32 cores with a little other work. They are less exact than those
 
 A trace of the strided reads showed 1,721 faults for 224 misses, many of them spent measuring rows. Mapping all that a node holds around such a fault gave 0.58 and 0.74 GB/s, and was not kept. The rest may be
 that the writer's pages are still unsaved, as a private run, and a strided guess recalls nothing. That was not tried.
+
+## The manual's summary of the runs on separate machines
+
+48 ranks ran on 8 virtual machines with 8 AMD EPYC cores each, 1.3 to 1.4 ms apart, with 140 to 200 MB/s between them. Each run has its own seed. The runs are short, half a second on the kernel, so they include the time in which Keyspan learns a
+program's sharing. The *floor* adds to the kernel's time the round trips and bytes that the program cannot avoid. Its *twin* passes messages over TCP.
+
+    bench/programs/machines --index I --hosts A,B,… suite --twins --length 0.3    # on each machine
+
+| Program | Times the kernel | Times its floor | Times its twin |
+|---|---|---|---|
+| 2D stencil | 17 (24) | 6.6 (7.6) | 5.5 (5.6) |
+| 3D stencil | 13 (17) | 5.9 (7.5) | 4.9 (5.1) |
+| Fortran stencil | 34 (37) | 13 (15) | |
+| task farm | 6.1 (8.3) | 2.7 (3.8) | 1.3 (2.1) |
+| pipeline | 21 (30) | 8.2 (12) | 12 (32) |
+| transpose | 21 (23) | 14 (16) | |
+| inversion | 12 (13) | 7.2 (8.2) | |
+| table | 2.1 (2.6) | 1.4 (1.8) | |
+| ring | 5.3 (6.1) | 3.2 (3.4) | |
+
+In one run of six programs that were not tuned for, four took 0.9 to 31 times the kernel. The other two did not finish in 40 s.
