@@ -61,6 +61,11 @@ One step of the directory commits all the spaces of a snapshot, and the end of t
 |---|---|---|---|---|
 | 1 | 114 ms | 8.4 s | 17.2 s | 8.5 s |
 | 2 | 77 ms | 2.4 s | 6.3 s | 6.8 s |
+| 3 | 91 ms | 5.9 s | 14.3 s | 9.0 s |
+| 4 | 82 ms | 3.1 s | 15.4 s | 8.3 s |
+| 5 | 62 ms | 4.7 s | 12.4 s | 9.0 s |
+
+Runs 3 to 5 are of b75c22c9, at a load near 100. The agents run at a higher priority than `cp`, so a busy machine probably flatters the snapshot.
 
 Beside the imaging job, with 8 workers and a snapshot 0.3 s after the last, the image stayed the kernel's. The job took 12.5 s against 11.2 s alone with strict saves, and 9.1 s against 7.2 s with lazy ones.
 Its 15 plain pauses were 36 to 82 ms, and its 13 with `--unlocked` were 40 to 303 ms.
