@@ -18,6 +18,7 @@ The kernel brings every lock on a FUSE file to its server, whatever the descript
   A range that counts backwards from the offset still fails, in the worker's kernel.
 - `close` does not wait for FUSE_RELEASE. So once a worker has locked an open file, its next announcement waits until the stand-in has seen all its requests.
 - Releasing record locks needs FUSE_FLUSH, so closing any copy now waits for the runner. The warden used to copy a frozen thread's descriptor, which could have made the agent wait for itself. We saw that by reading, and it now copies only sockets.
+  The first version of that change allocated memory, which the warden may not do, so a blocked write returned short after a freeze. The warden's own tests had passed.
 
 ## Copied descriptors
 A filter sees only a descriptor's number, and cannot be changed later.
