@@ -216,6 +216,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [accept-loss-misses-later-loss](bugs/accept-loss-misses-later-loss.md) | `accept-loss` waited 90 s and failed after several `forget`s |
 | [accept-loss-returns-early](bugs/accept-loss-returns-early.md) | `accept-loss` returned before the shards had started again |
 | [agent-exits](bugs/agent-exits.md) | Shortages and signals could end the agent |
+| [agents-grow-with-churn](bugs/agents-grow-with-churn.md) | Agents grew with each key space and each process |
 | [alarm-jump-loses-message](bugs/alarm-jump-loses-message.md) | A call that an alarm had timed out took a later message or lock |
 | [alternating-tried-locks-silent](bugs/alternating-tried-locks-silent.md) | Two tried file locks that were used in turn earned no message |
 | [attach-and-stat-storm](bugs/attach-and-stat-storm.md) | A large job that attached a segment and asked its size overwhelmed the home |

@@ -132,6 +132,30 @@ TEST(StrictSaves, AThreadThatLivesOnKeepsNothingOfItsRemovedSegments) {
   EXPECT_LT(use_segments(), before + kSegments * kExtents * sizeof(Footprint::Part) / 2);
 }
 
+TEST(StrictSaves, ANodeKeepsNothingOfProcessesThatHaveEnded) {
+  constexpr size_t kProcesses = 2000;
+  TestCluster cluster(1);
+  Cache& cache = cluster.nodes[0].cache;
+  const SegmentId segment = cluster.add_segment(kExtentPages);
+  uint32_t id = 0;
+  const auto run_processes = [&] {
+    for (size_t i = 0; i < kProcesses; ++i) {
+      ++*cluster.access(0, segment, 0, Access::Write, ++id);
+      cluster.nodes[0].memory.end_thread(id);
+      // The pager may notice either end first.
+      if (id % 2 == 0) cache.forget_thread(id);
+      cache.on_unmapped(id, segment);
+      if (id % 2 == 1) cache.forget_thread(id);
+      cluster.await([&](const auto& done) { cache.release(0, done); });
+    }
+    cache.discard(segment, 0);  // or the fake memory remembers who mapped it
+    cluster.run_for(1s);
+    return mallinfo2().uordblks;
+  };
+  const size_t before = run_processes();
+  EXPECT_LT(run_processes(), before + 16 * kProcesses);
+}
+
 // Flushing an extent reads the clock, and waiting for one by itself takes memory.
 void expect_releases_to_share_their_work(const PagePolicy& policy) {
   constexpr uint32_t kExtents = 500;

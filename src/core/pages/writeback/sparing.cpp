@@ -29,7 +29,9 @@ void Sparing::on_fault(const Fault& fault, std::optional<Access> right) {
       known != process_of_.end() && known->second != fault.process)
     forget_thread(fault.thread);
   process_of_[fault.thread] = fault.process;
-  processes_[fault.process].threads.insert(fault.thread);
+  Process& process = processes_[fault.process];
+  process.threads.insert(fault.thread);
+  process.has_left = false;
   regains_.on_fault(fault.thread, fault.access == Access::Write && right != Access::Write, clock_.now());
 }
 
@@ -160,6 +162,9 @@ void Sparing::leave(uint32_t id, SegmentId segment) {
   end_interval(id);
   writers_.bequeath(id, segment);
   regains_.forget_process(id);
+  if (!processes_.contains(id)) return;
+  processes_.at(id).has_left = true;
+  forget_if_gone(id);
 }
 
 std::vector<uint32_t> Sparing::threads_of(uint32_t id) const {
@@ -173,9 +178,13 @@ void Sparing::forget_thread(uint32_t thread) {
   sweeps_.forget_thread(thread);
   const auto found = process_of_.extract(thread);
   if (!found) return;
-  const uint32_t id = found.mapped();
-  processes_.at(id).threads.erase(thread);
-  if (!processes_.at(id).threads.empty()) return;
+  processes_.at(found.mapped()).threads.erase(thread);
+  forget_if_gone(found.mapped());
+}
+
+// What is known of a process that starts new threads for each step must outlast those.
+void Sparing::forget_if_gone(uint32_t id) {
+  if (!processes_.at(id).has_left || !processes_.at(id).threads.empty()) return;
   rewrites_.give_up(id);
   writers_.forget_process(id);
   regains_.forget_process(id);

@@ -44,6 +44,7 @@ class Sparing {
 
   struct Process {
     absl::btree_set<uint32_t> threads;
+    bool has_left = false;              // a segment, since its last fault
     unsigned silences = 0;              // how many more to begin, unless one is of use
     unsigned restarting = 0;            // faults, whose pages are saved at once
     int reluctance = kLeastReluctance;  // to restart, which doubles until a silence lasts
@@ -59,6 +60,7 @@ class Sparing {
   void restart(uint32_t id, Process& process);
   bool wait_for(uint32_t process, const Holding& holding, const PageSet& pages);
   void end_interval(uint32_t process);
+  void forget_if_gone(uint32_t process);
 
   const Clock& clock_;
   Holdings& holdings_;

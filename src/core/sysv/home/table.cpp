@@ -281,6 +281,7 @@ class Table final : public Machine {
 
   void close(const SpaceRange& spaces, const StepContext& context) {
     closed_.add(spaces);
+    configs_.forget(spaces);
     memos_.forget(spaces);
     sets_.close(spaces, context);
     queues_.close(spaces, context);

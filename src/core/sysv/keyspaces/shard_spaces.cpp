@@ -20,7 +20,8 @@ bool ShardSpaces::configure(const SpaceConfig& config) {
 }
 
 void ShardSpaces::forget(const SpaceRange& spaces) {
-  configs_.erase(configs_.lower_bound(spaces.first), configs_.upper_bound(spaces.last));
+  for (auto at = configs_.lower_bound(spaces.first); at != configs_.end() && at->first <= spaces.last;)
+    at = used_.contains(at->first) ? std::next(at) : configs_.erase(at);
 }
 
 void ShardSpaces::settle(KeySpaceId space, uint64_t& counted, uint64_t bytes) {

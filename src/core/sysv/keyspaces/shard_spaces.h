@@ -31,6 +31,8 @@ class ShardSpaces {
 
   // False if a later one has come first.
   bool configure(const SpaceConfig& config);
+
+  // A removed space's settings bind its last objects here, and then go with the next range that covers it.
   void forget(const SpaceRange& spaces);
 
   // Records that an object now counts for `bytes`. `counted` is the object's own record of that.

@@ -166,6 +166,23 @@ TEST_F(SpaceSettings, ADeadBorrowerLeaksNothing) {
   EXPECT_GE(next.value(), 0);
 }
 
+TEST_F(SpaceSettings, ShardsDoNotGrowWithTheSpacesThatHaveGone) {
+  const auto bytes_after = [&](int jobs) {
+    for (int job = 0; job < jobs; ++job) {
+      const Credentials who = enter("job");
+      EXPECT_EQ(set("job", {{kMemory, 1000 * kPage}, {"semmni", 40}}), 0);
+      EXPECT_GE(make(who, Kind::Queue, 1), 0);
+      EXPECT_GE(ask(kAda, {Verb::Remove, "job"}), 0);
+    }
+    size_t bytes = 0;
+    for (ShardId shard = 0; shard < c.settings.object_shards; ++shard) bytes += c.state_bytes(shard);
+    return bytes;
+  };
+  constexpr int kJobs = 50;
+  const size_t before = bytes_after(5);
+  EXPECT_LT(bytes_after(kJobs), before + size_t{kJobs} * c.settings.object_shards);
+}
+
 TEST_F(SpaceSettings, ARebornShardLearnsThemAgain) {
   const Credentials job = enter("job");
   ASSERT_EQ(set("job", {{"shmmax", kPage}}), 0);

@@ -152,6 +152,8 @@ class TestCluster {
     tables_.at(shard) = make_table(births_.at(shard));
   }
 
+  size_t state_bytes(ShardId shard) const { return tables_.at(shard)->snapshot().size(); }
+
   // Delivers one message, if any can be.
   bool deliver() {
     std::vector<std::tuple<Node*, bool, ShardId>> ready;
