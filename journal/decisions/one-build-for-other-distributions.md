@@ -48,3 +48,13 @@ In the EL9 root, four conformance cases failed at first. It lacked `ipcs`, and B
 
 **Not tried,** for want of their archives: a real EL or Ubuntu system, `dnf`, SELinux, FIPS mode, and EL9's own builds of OpenSSL, elfutils, libpng, libsystemd and zlib.
 SELinux is the likeliest to matter, since a change of domain can make the loader ignore the `LD_PRELOAD` by which ssh sessions enter Keyspan.
+
+## Other kernels
+
+The release checks also boot Debian's 6.1 and 6.12 under QEMU's emulation. The guest reads the host's /usr and the checkout through 9p, so there is no image to build, and any test can run there.
+On 6.12, `doctor`, the demo and 30 cases of held calls and exits take about five minutes on three busy cores. All 94 cases did not end in 20 minutes, so only one of each kind is kept.
+
+We ran the longer sets once. All 35 cases of held exits gave the same results as on 7.3. One case of held calls failed: a sleeper lost its place after its node's freeze.
+
+Our first guess was that the home still suspected the node, which would have been the test's fault. The logs showed otherwise. The case failed in 7 of 8 runs, and those were exactly the runs in which the agent had not logged the freeze.
+The freeze had begun and ended between two of its looks. Once the warden counted thaws, 8 of 8 passed. The kernel was not the cause, and without emulation the case had passed 8 of 8. So the emulator is also a cheap way to show a race that needs a slow host.
