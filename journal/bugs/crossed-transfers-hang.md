@@ -8,7 +8,7 @@
 
 **Fix.** A static program that uses System V stops at every call once it opens a file for direct I/O, or attaches a segment with one open. Its transfers on such files then visit the shim, which treats them as libc's.
 
-**Tests.** `test_a_static_programs_finish_too` in `clients.crossed_transfers`. `test_writes_that_never_end_hold_up_no_release` and `test_a_page_is_saved_before_an_asynchronous_write_takes_it` in `clients.pins` now run a static program too.
+**Tests.** `test_a_static_programs_finish_too` in `clients.crossed_transfers`. `test_transfers_that_always_overlap_hold_up_no_release` and `test_a_page_is_saved_before_an_asynchronous_write_takes_it` in `clients.pins` now run a static program too.
 
 **Cost.** Such a program stops twice at each call, and its handlers wait for a transfer that goes through a copy. Others pay nothing for their ordinary output.
 

@@ -11,7 +11,7 @@ The agent's search for threads in a write is deleted, since [a release now waits
 **Fix.** libc's direct writes, `io_submit` through `syscall()` included, first wait until the node's pages are saved. So the transfers under way drain, and most begin on pages that no release cares about. The agent counts only
 a write to a file or disk, and only for the pages in its buffer. `sendmmsg`, and zero-copy sends through `syscall()`, now lend a copy as the others do.
 
-**Tests.** `test_writes_that_never_end_hold_up_no_release` in `tests/clients/test_pins.py`, and `test_a_zero_copy_send_that_nobody_reads_holds_up_no_save` in `tests/memory/test_releases.py`.
+**Tests.** `test_transfers_that_always_overlap_hold_up_no_release` in `tests/clients/test_pins.py`, and `test_a_zero_copy_send_that_nobody_reads_holds_up_no_save` in `tests/memory/test_releases.py`.
 
 **Cost.** Each direct write from a segment costs a release, also without strict saves. Any other `write` from one costs an `fcntl`.
 

@@ -20,8 +20,8 @@ With several threads, a call makes 26 more system calls in the first thread and 
 takes three stops. A threaded program's `semop` sleeps on after a brief stop from outside, where Linux gives EINTR. Ignored real-time signals are
 still blocked. A handler that another thread installs for an ignored signal during a call [may run inside that call](handler-runs-inside-call.md).
 
-## Still open: brief-stop-gives-no-eintr
+## Left open then: brief-stop-gives-no-eintr
 
 Among threads, the shim's sleep ends with EINTR both after a stop and when another thread has taken the signal that woke it. The kernel counts no stops, and any thread may
 take the SIGCONT. Counting context switches was the guess that caused this bug, and a false EINTR is worse than a missing one. So a `semop` sleeps on unless the agent saw the stop, and likewise
-after a job's thaw. `test_a_stop_from_outside_interrupts_a_threaded_programs_semop` is expected to fail.
+after a job's thaw. `test_a_stop_from_outside_interrupts_a_threaded_programs_semop` was expected to fail, until [held calls fixed this](brief-stop-gives-no-eintr.md).

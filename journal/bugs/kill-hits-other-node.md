@@ -18,7 +18,7 @@ A signal's relay and the agent's messenger must work on a full node, so there th
 There was a second way out of the range, with only half as many tasks. Init rewound the cursor once it had passed the middle, but if the upper half was taken, the first pid past the middle was already the next node's.
 Init now counts the free pids there at each rewind, sleeps only as long as those would last, and rewinds at every look while they are fewer than 128.
 
-Tests: tests/clients/test_full_node.py, and `test_the_task_limit_ends_with_the_programs` in tests/cli/test_warden.py.
+Tests: tests/clients/test_full_node.py, and `test_the_reaper_ends_with_the_programs` in tests/cli/test_warden.py.
 
 Cost: one more process for each node, and 128 fewer tasks. A program that had more threads than the range, and used only those inside it for calls, now gets EAGAIN. A rewind takes up to half as many system calls as the range has
 pids, and at most 25,000. While a node has an idle program, init looks every 8 ms, not every 8 to 16.

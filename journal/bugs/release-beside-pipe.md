@@ -20,6 +20,6 @@
 
 **Cost.** Those calls copy their data, and their reader no longer sees stores made after the call. The first release beside a long read or registered memory takes a second.
 
-**Still open.** [A slow asynchronous write](release-passes-slow-aio.md), and [transfers that the shim does not see](direct-writes-stop-releases.md).
+**Left open then, and since fixed.** [A slow asynchronous write](release-passes-slow-aio.md), and [transfers that the shim does not see](direct-writes-stop-releases.md). A release now waits for every pin.
 
 **Rejected.** Saving a snapshot and serving it after a crash would give a stale page if the holder was writing. Replacing the held page with a copy would drop that holder's data with no crash at all.

@@ -30,11 +30,11 @@ A filter sees only a descriptor's number, and cannot be changed later.
 | Step through every call after a `dup` | Not built. A shell copies its output for each redirection, and `open` makes copies too. |
 | Hold `lseek` on every descriptor too | Not built. A handler could then give EINTR to a seek in a data file, so every worker with a log and such a handler would have to be traced, and would lose remote execution. |
 
-So `lseek`, `pread` and `pwrite` are held only at the inherited numbers, and fail with ESPIPE elsewhere. Unlike a late write, that is loud, except in `aio_write`.
+So `lseek`, `pread` and `pwrite` are held only at the inherited numbers, and fail with ESPIPE elsewhere. Unlike a late write, that is loud, except in `aio_write`. It is the known issue `spread-file-lacks-calls`.
 The runner copies their buffers with `process_vm_readv` and `process_vm_writev`, which wait for a segment's pages. It passes no signal on meanwhile, which is why a pipe's writes do not use them.
 
 ## What stays open
-- **A write that must wait for its reader.** A thread that the filter holds can be neither interrupted nor frozen, so such a write waits in the local pipe, and returns when its last page is there. `sendfile` and `splice` go the same way.
-- **A polled terminal.** It has no `tee`. Made-up bytes could wake the poller, but a read that already sleeps would get them.
-- **A group's signal from the worker's own node.** The kernel sets `si_pid` from the sending process, and the pid is in use, so no relay can have it. `rt_sigqueueinfo` can name a sender, but not with `SI_USER`.
-- **The stand-in shows.** It could repeat the worker's `setpgid`, but its witness and the agent's record of its group would have to follow. Nothing lets a process report another's times to `wait4`. We built neither.
+- **A write that must wait for its reader** (`spread-pipe-comes-late`). A thread that the filter holds can be neither interrupted nor frozen, so such a write waits in the local pipe, and returns when its last page is there. `sendfile` and `splice` go the same way.
+- **A polled terminal** (`spread-polled-terminal-is-read`). It has no `tee`. Made-up bytes could wake the poller, but a read that already sleeps would get them.
+- **A group's signal from the worker's own node** (`spread-signal-has-no-sender`). The kernel sets `si_pid` from the sending process, and the pid is in use, so no relay can have it. `rt_sigqueueinfo` can name a sender, but not with `SI_USER`.
+- **The stand-in shows** (`spread-stand-in-shows`). It could repeat the worker's `setpgid`, but its witness and the agent's record of its group would have to follow. Nothing lets a process report another's times to `wait4`. We built neither.

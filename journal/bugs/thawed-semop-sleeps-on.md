@@ -6,4 +6,4 @@
 
 **Fix.** A freeze that is not the node's own counts as a stop. The test is `test_a_thawed_semop_fails` in `tests/clients/test_ends.py`. It costs nothing.
 
-**What is left.** Among several threads, a stop or freeze that ends before the agent looks is not noticed, since [the shim cannot tell it](eintr-without-handler.md) from a signal that another thread took. That is the known issue `brief-stop-gives-no-eintr`.
+**What was left.** Among several threads, a stop or freeze that ends before the agent looks is not noticed, since [the shim cannot tell it](eintr-without-handler.md) from a signal that another thread took. [Held calls have since fixed that](brief-stop-gives-no-eintr.md).

@@ -30,7 +30,7 @@ must count some ends and not the next, and the two at that split could have come
 or it waits for a gap that need never come. Holding only the `shmdt`s was considered: a held count would let its node vouch for mappings that the home has yet to lose, and an [overdue](../decisions/overdue-ends.md) `shmdt` returns anyway.
 
 **Test.** `test_msg_info_counts_the_queues_of_one_moment`, `Registry.InfoGivesACountThatWasTrue` and
-`Registry.InfoIsOfOneMomentOfATeardownAndDoesNotWaitForItsEnd`. `test_shm_info_counts_the_pages_of_one_moment_beside_last_detaches` is expected to fail.
+`Registry.InfoIsOfOneMomentOfATeardownAndDoesNotWaitForItsEnd`. `test_shm_info_counts_the_pages_of_one_moment_beside_last_detaches` was expected to fail then.
 
 **Cost.** A status call takes three surveys in place of one, and six beside creations or removals. Those wait for three of them.
 Beside 16 processes on 8 nodes that call SEM_INFO flat out, 8 creators made 556 sets in 6 s in place of 2,352, and waited 0.2 s at most (one run, on 3 busy cores).

@@ -4,9 +4,9 @@ Inquiries [have been deleted](../decisions/three-hops.md). A set waits only for 
 
 **Fixed** by [holding each exit](../decisions/held-exits.md) until its undo is committed. The claim below that a SIGKILL cannot be held was wrong. The test is now in `tests/clients/test_exits.py`, and passes.
 
-**Still open: fork-sets-last-pid-late.** An end beside another node's `shmdt` is in order now, but one beside a `fork` is not. The fork's count becomes [overdue](../decisions/overdue-ends.md) during a cut, and the fork returns.
-A process of another node then ends, and the count arrives last and sets `shm_lpid`. `test_an_end_after_a_change_on_a_slow_node_sets_the_last_pid` passes for `shmdt`, and is expected to fail for `fork`. It is not strict, since a slow machine can miss its cut of 1 s.
-A fork could wait for its count as `shmdt` does, but then every fork with a segment would hang during a cut. That was not built.
+**Fixed later: fork-sets-last-pid-late.** The holds put an end beside another node's `shmdt` in order, but not one beside a `fork`. The fork's count became [overdue](../decisions/overdue-ends.md) during a cut, and the fork returned.
+A process of another node then ended, and the count arrived last and set `shm_lpid`. `test_an_end_after_a_change_on_a_slow_node_sets_the_last_pid` now passes for both.
+We first rejected making a fork wait for its count as `shmdt` does, since every fork with a segment then waits during a cut. [It does so now](../decisions/three-hops.md#mappings), and what remains is in `inexact-statistics`.
 
 **Found by** the authors of 0.4.0. One process has posted with SEM_UNDO and another has taken that unit with it. If the taker ends first the
 value ends at 0. If the poster does, its undo is clamped and the value ends at 1. The order also shows in GETPID and `shm_lpid`.
@@ -30,7 +30,7 @@ None was built. The home notices when the order could have mattered, and the nex
 
 The last pid has two more such pairs: an end and another node's `shmdt` or fork, which have happened before anyone can be asked; and an end and a call on an object that is too busy to [ask](suspects-end-sets-last-pid.md) for the pid alone.
 
-**Test.** `test_two_ends_on_two_nodes_keep_their_order`, which is expected to fail.
+**Test.** `test_two_ends_on_two_nodes_keep_their_order`, which was expected to fail then.
 
 **A gap in the log line.** After [late-semop](late-semop.md), the model in `twin_test.cpp` found 5 runs in 8,000 in which an undo served a counted
 sleeper that had stopped, and nobody was told; 6,000 runs before it had found none. The doubt was noted only while the end's confirmation

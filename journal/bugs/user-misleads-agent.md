@@ -14,7 +14,7 @@ The exit bell, which the last section is about, [has been deleted](../decisions/
 
 **Cost.** One BPF iterator for each such guest's visit to the pager.
 
-## Still open
+## Left open then
 
 A user can mute the exit bell, which `test_a_user_cannot_mute_the_exit_bell` shows as an expected failure. `SETVAL` needs only the permission that arming the bell needs. A bell for each user would end it, at one system call for each user
 whenever the agent looks for deaths. That was not tried.

@@ -46,7 +46,7 @@ A streamed sweep saves each extent in two parts, so head and tail both copied it
 pages came together. The wall time did not change in those pairs, and was worse in three earlier ones under a rising load.
 
 ## A second round
-On 32 idle cores, with 4 nodes of 6 ranks and seed 89. The lead had been that one worker serves both directions of a connection. **That was wrong.** These are seconds at a quarter of the length, in two runs. The kernel takes 0.36 and 0.33.
+On 32 idle cores, with 4 nodes of 6 ranks and seed 89. Our guess had been that one worker serves both directions of a connection. **That was wrong.** These are seconds at a quarter of the length, in two runs. The kernel takes 0.36 and 0.33.
 
 | Each alone | Fortran stencil | 3D stencil | Verdict |
 |---|---|---|---|
@@ -101,7 +101,7 @@ The floor's time includes its writers'. For one writer it is no floor, since Key
 **`pipeline` is not bound by bytes.** Each gather takes each of four locks twice, so a hold had 3 ms where the goal allows 1. A trace gave 0.3 ms from the lock's answer to the next fault, 0.4 to stop the thread, 0.45 for its visit to the ring, and 0.3 until its unlock arrived.
 Those 1.5 ms alone are 3.6 times the kernel's time. Two calls in five also waited about 2 ms for saves.
 
-**PSRDADA misses its goal of 5.** It moved 1 GB through eight buffers of 4 MB in 6.8, 7.5 and 7.8 s, against 8.9, 9.1 and 9.6 before this round and the work on pinned pages. The kernel took 0.53 to 0.63. These took turns on four busy cores, and it was never timed on idle ones.
+**PSRDADA misses its goal of 5.** It moved 1 GB through eight buffers of 4 MB in 6.8, 7.5 and 7.8 s, against 8.9, 9.1 and 9.6 before these changes and the work on pinned pages. The kernel took 0.53 to 0.63. These took turns on four busy cores, and it was never timed on idle ones.
 In a traced run of 5.1 s, a buffer took the writer 20 ms. About 5 were its own reading, copying and faults, 3 its release's saves, and 4 the rights to its four pieces. Most of the rest was two or three misses on the ring's header, and two calls. The first two parts alone are 3.5 times the kernel's time.
 
 **The writer's loop** spends a quarter of its time in page tables, in a profile of one node's ranks on busy cores. It can also wait for a mapping worker before it protects the extent behind.

@@ -84,4 +84,4 @@ over one pass, a shot costs 29 faults, 10 waits for a shard, 14 calls, 144 frame
 | Bulk always goes to worker threads (a one-line patch) | the loop's own copying delays calls | the update took 1.17 to 1.27 s against 1.14 to 1.20, and a job with 4 receivers 6.6 to 6.8 s against 6.3 to 6.5, in three pairs |
 
 On separate machines each of the master's calls takes three hops. Only a chain with one end on the master's node would make that two,
-and [scale.md](scale.md) shows that even this would miss 90%. It was not built, and nothing was measured there in this round.
+and [scale.md](scale.md) shows that even this would miss 90%. It was not built, and nothing was measured there this time.
