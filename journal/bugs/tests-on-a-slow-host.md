@@ -13,3 +13,11 @@ Three of the four had only run into a time limit that was meant to end a hang. T
 **Another chance failure,** in the next run: `segments.locks_add_up_to_the_limit` got ENOMEM on the bare kernel. The dynamic and the static suite ran in step as one user, whose locked segments the kernel adds up over all IPC namespaces. They now take turns.
 
 **A limit that stays.** Before its first fault, `test_patterns_in_bad_weather` waits 90 s for a head to move. A head moves only to a caller whose lead cannot be chance, which there takes about 60 calls a second. With seven suites on six cores, and a real-time task taking a quarter of each, the callers made about 30, and the wait timed out. The test normally has four cores to itself, and was left as it is.
+
+## A holder that was counted twice
+
+`test_holders_die_under_random_faults` once saw two holders where it expected one. When a crash ended a round early, the test killed that round's runners and began the next at once. It waited neither for the old holder's end nor for its node to be suspected, so the holder could rightly still count.
+
+I first guessed that the holder had been on the crashed node. Crashing the leader again and again showed the failure twice in 41 crashes. In the one that I traced, only the observer had died, and the next round asked just as the shard failed over.
+
+Such a round now goes on to the check of a death, which it used to skip, so the test is stricter. It then passed through 24 crashes of the leader.

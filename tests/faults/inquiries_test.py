@@ -193,11 +193,12 @@ def watch_holders(run, objects, draw, done):
                 incarnation = members(ask(run.cluster, here, "status"))[here]["incarnation"]
             except (OSError, ValueError, LookupError):  # it has crashed already
                 continue
-            objects.hold(holder)
-            for _ in range(draw.randrange(100)):
-                question = draw.choice(objects.questions()[:3])
-                count = observer(question)
-                assert holder("True") and count == 1, question
+            with contextlib.suppress(Ended):  # after a crash too, this holder must end before the next begins
+                objects.hold(holder)
+                for _ in range(draw.randrange(100)):
+                    question = draw.choice(objects.questions()[:3])
+                    count = observer(question)
+                    assert holder("True") and count == 1, question
             holder.kill()
             # The observer asks first, since a call from the holder's node would give a late undo time to arrive.
             if late := [question for question in draw.sample(objects.questions(), 4) if observer(question) != 0]:
