@@ -1,6 +1,7 @@
 // What the conformance suite uses and an old glibc lacks.
 #pragma once
 
+#define SYS_pidfd_open 434
 #define MADV_COLD 20
 #define MADV_PAGEOUT 21
 #define MADV_POPULATE_READ 22
