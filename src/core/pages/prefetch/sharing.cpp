@@ -38,7 +38,9 @@ void Sharing::on_grant(const Grant& grant, Time now) {
   extent.alone = (extent.alone | grant.pages) - past.shared;
   past.shared.for_each([&](unsigned place) {
     Page& page = extent.pages[place];
-    page.releases = page.writes == kMostWrites && page.releases == kPrivateAfter ? kPrivateAfter - 1 : 0;
+    // A look by another node sets a long private page back by one release. A write starts the count again.
+    const bool was_private = page.writes == kMostWrites && page.releases == kPrivateAfter;
+    page.releases = was_private && !past.foreign.has(place) ? kPrivateAfter - 1 : 0;
   });
   if ((grant.pages & extent.alone).any() && std::exchange(extent.saved, false))
     extent.lap = now - std::min(now, std::exchange(extent.taken_at, now));

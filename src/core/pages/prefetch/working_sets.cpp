@@ -65,6 +65,8 @@ void WorkingSets::train(Entry& entry, Trail::Sample sample) {
 
 void WorkingSets::train_lock(Entry& entry, const Trail& trail) {
   train(entry, {.pages = trail.used(), .writes_after = trail.sample_since(nullptr).writes_after});
+  // A guess that was too long must shrink first. Mapped whole, it would pass for a private run.
+  if (!trail.unreached().empty()) entry.trust = entry.longest_trust = 0;
 }
 
 void WorkingSets::train_starts(Thread& thread) {

@@ -151,6 +151,29 @@ TEST(ReleasedRecord, StaysSafe) {
   }
 }
 
+// The record is guessed to be as long as another lock's run. In a history, `a` and `b` are two nodes' turns
+// at the record, and capitals are their turns at the run.
+TEST(ReleasedRecord, UnderALockIsNotTakenForAPrivateRun) {
+  for (const std::string history : {"BABAAaba", "BAABBAaAb", "BABBAAabAaA"}) {
+    TestCluster cluster(kNoStrictSaves, 2);
+    const SegmentId segment = cluster.add_segment(512);
+    for (const char turn : history + std::string(12, 'a')) {
+      const size_t node = turn == 'a' || turn == 'A' ? 0 : 1;
+      const PageRange run = turn == 'a' || turn == 'b' ? PageRange{200, 3} : PageRange{100, 24};
+      const auto change_lock = [&](SyncCall::Move move) {
+        cluster.call(
+            node,
+            {.thread = 1, .process = 1, .key = run.first, .move = move, .releases = true, .undone = true});
+      };
+      change_lock(SyncCall::Move::Take);
+      for (PageIndex page = run.first; page < run.end(); ++page)
+        cluster.store(node, segment, page, *cluster.load(node, segment, page) + 1);
+      change_lock(SyncCall::Move::Give);
+      ASSERT_NE(cluster.nodes[node].cache.right(segment, 200), Access::Write) << history;
+    }
+  }
+}
+
 // Pages ahead of a short result may be mapped for writing, as if it were as long as earlier runs.
 TEST(ReleasedResults, AreNotTakenForAPrivateRun) {
   constexpr PageIndex kResults = 2048;
@@ -248,6 +271,21 @@ TEST_F(WithoutStrictSaves, ABufferThatAnotherNodeReadsIsSavedHoweverSlowlyItIsFi
     cluster.save(0);
     EXPECT_EQ(at_risk(0, 256), 0) << turn;
     for (PageIndex page = 0; page < 256; ++page) cluster.load(1, segment, page);
+  }
+}
+
+TEST_F(WithoutStrictSaves, ALocksPagesArePrivateFromTheThirdUnlockAfterAnotherNodesWrite) {
+  using enum SyncCall::Move;
+  for (int spell = 0; spell < 3; ++spell) {
+    for (int turn = 1; turn <= 8; ++turn) {
+      semop(1, Take);
+      write(0, 24);
+      semop(1, Give);
+      EXPECT_EQ(at_risk(0, 24) > 0, turn >= 3) << "turn " << turn << " of spell " << spell;
+      cluster.run_for(20ms);
+    }
+    for (PageIndex page = 0; page < 24; ++page) cluster.store(1, segment, page, ++writes);
+    cluster.save(1);
   }
 }
 
