@@ -42,6 +42,7 @@ constexpr uint64_t kCells = kResults + kRanks * kExtent;
 constexpr uint64_t kHalo = 4;
 constexpr std::array<uint64_t, 4> kLockCells{2, 6, 6, 48};
 constexpr uint64_t kLockSpacing = 48;
+constexpr uint64_t kShortestPrivateRun = 32;  // cells: 64 KB
 constexpr uint64_t kTokens = 12;
 constexpr uint64_t kBufferCells = 40;
 
@@ -49,7 +50,7 @@ enum Set { Ranks, Locks, Posts, Counters, OwnLocks, kSets };
 enum Queue { Pool, Echoes, kQueues };
 
 // What a page is to a process. One in use is its slab or record, or has been written or locked since its
-// last release. A private one is in a buffer that it has filled three times with no other node between.
+// last release. A private one is in a buffer, or a lock's large run, that it has had three times in a row.
 enum class Use : uint8_t { Never, Earlier, Private, Now };
 
 struct Seat {
@@ -60,6 +61,7 @@ struct Seat {
   std::atomic<bool> may_have_token;
   std::atomic<bool> undone;  // another process has had its lock
   std::atomic<bool> finished;
+  std::array<uint64_t, kLockCells.size()> turns;  // in a row, under each lock
   std::array<Use, kCells / 2> uses;
 };
 
@@ -137,6 +139,11 @@ void mark(uint64_t first, uint64_t count, Use use) {
   for (uint64_t cell = first; cell < first + count; ++cell) seat->uses.at(cell / 2) = use;
 }
 
+bool gave_bus_error(uint64_t first, uint64_t count) {
+  return std::ranges::any_of(std::span(ledger->cells).subspan(first, count),
+                             [](const Tally& cell) { return cell.bus_errors > 0; });
+}
+
 void pause_a_little() {
   if (longest_pause > 0) usleep(draw() % longest_pause);
 }
@@ -183,6 +190,16 @@ void step_stencil() {
   seat->waiting_since = Clock::time_point();
 }
 
+// A write ends the others' streaks, and a read sets them back to one. A read adds to the reader's own, since
+// a lock's pages are mapped for writing. The first SIGBUS stops the counts, as they stood at the loss.
+void count_turn(uint64_t lock, Access access) {
+  if (gave_bus_error(kGuarded + lock * kLockSpacing, kLockCells[lock])) return;
+  for (Seat& other : seats()) {
+    uint64_t& turns = other.turns[lock];
+    turns = &other == seat ? turns + 1 : std::min<uint64_t>(turns, access == load ? 1 : 0);
+  }
+}
+
 // It mostly keeps to one lock for a while, so that some takes are contended and some are not.
 void update_under_lock() {
   static uint64_t lock = 0;
@@ -195,7 +212,9 @@ void update_under_lock() {
   if (const uint64_t holder = ledger->holders[lock].exchange(seat_index() + 1))
     ledger->seats[holder - 1].undone = true;
   stand_aside();
-  touch(first, kLockCells[lock], draw() % 16 == 0 ? load : add);
+  const Access access = draw() % 16 == 0 ? load : add;
+  touch(first, kLockCells[lock], access);
+  count_turn(lock, access);
   expect(!seat->undone, "its lock passed on while it ran");
   ledger->holders[lock] = 0;
   operate(Locks, {op(lock, 1, SEM_UNDO)});
@@ -289,11 +308,23 @@ const char* area_of(uint64_t cell) {
   return cell >= kRecords ? "record" : "grid";
 }
 
+// Whether the cell lies in a lock's run that is large enough to be private, and had become so.
+bool is_private_under_lock(const Seat& owner, uint64_t cell) {
+  for (uint64_t lock = 0; lock < kLockCells.size(); ++lock) {
+    const uint64_t first = kGuarded + lock * kLockSpacing;
+    if (cell >= first && cell < first + kLockCells[lock])
+      return kLockCells[lock] >= kShortestPrivateRun && owner.turns[lock] >= 3;
+  }
+  return false;
+}
+
 // What the page was to the processes that died.
 const char* cause_of_loss(uint64_t page) {
   Use use = Use::Never;
   for (const Seat& other : seats()) {
-    if (!other.finished) use = std::max(use, other.uses[page]);
+    if (other.finished) continue;
+    use = std::max(use, other.uses[page]);
+    if (is_private_under_lock(other, 2 * page)) use = std::max(use, Use::Private);
   }
   if (use == Use::Private) return "private";
   if (use != Use::Never) return use == Use::Now ? "in_use" : "released";
@@ -313,8 +344,7 @@ void audit() {
   }
   touch(0, kCells, load);
   for (uint64_t page = 0; page < kCells / 2; ++page) {
-    if (ledger->cells[2 * page].bus_errors + ledger->cells[2 * page + 1].bus_errors > 0)
-      std::printf("%lu %s %s\n", page, area_of(2 * page), cause_of_loss(page));
+    if (gave_bus_error(2 * page, 2)) std::printf("%lu %s %s\n", page, area_of(2 * page), cause_of_loss(page));
   }
 }
 
