@@ -176,6 +176,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [A job on 1,000 simulated nodes and 400 local ones](measurements/before-1000-machines.md)
 - [The figures of 0.3.0](measurements/figures-of-0.3.0.md)
 - [The figures of 0.4.0](measurements/figures-of-0.4.0.md)
+- [Whole programs in 0.6.0](measurements/programs-in-0.6.0.md)
 - [The final check](measurements/final-check.md)
 - [Hunting unlisted differences](measurements/hunting-unlisted-differences.md)
 - [What it costs to move a page](measurements/moving-a-page.md)
