@@ -323,6 +323,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [get-never-refused](bugs/get-never-refused.md) | A creation over the limit was neither granted nor refused |
 | [getppid-diverts-signals](bugs/getppid-diverts-signals.md) | A thread that polled `getppid` lost its signals to other threads |
 | [given-up-write-loses-page](bugs/given-up-write-loses-page.md) | A fault test forgot the writes that its own alarm breaks off |
+| [private-run-under-a-lock](bugs/private-run-under-a-lock.md) | A fault test forgot that a lock's pages can be a private run, and two rules made them one too soon |
 | [gprof-gives-eintr](bugs/gprof-gives-eintr.md) | A profiled program's `semop` gave EINTR |
 | [group-signal-lost-at-start](bugs/group-signal-lost-at-start.md) | A signal for the process group was lost while keyspan run started |
 | [handler-runs-inside-call](bugs/handler-runs-inside-call.md) | A handler ran inside a call, which then never returned |
