@@ -508,6 +508,8 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [spin-lock-out-of-order](bugs/spin-lock-out-of-order.md) | A spin lock behind a global pointer no longer passed in order |
 | [spread-output](bugs/spread-output.md) | A spread worker's output came late, torn or not at all |
 | [spread-locks-and-copies](bugs/spread-locks-and-copies.md) | A spread worker's locks excluded nobody, and copied descriptors kept the weak rules |
+| [spread-handler-breaks-pread](bugs/spread-handler-breaks-pread.md) | A spread worker with a shared log got EINTR from its own data file |
+| [spread-close-unlocks-late](bugs/spread-close-unlocks-late.md) | A spread worker's `close` frees an `flock` late |
 | [killed-worker-gave-a-reason](bugs/killed-worker-gave-a-reason.md) | A worker that was killed as it started said that it would stay |
 | [stack-flag-fools-proof](bugs/stack-flag-fools-proof.md) | A stop flag on the stack was taken for a constant, so a crash lost pages that a loop never reached |
 | [steered-loop-risks-pages](bugs/steered-loop-risks-pages.md) | A loop that another process cuts short leaves unwritten pages at risk |

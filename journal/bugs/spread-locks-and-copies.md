@@ -28,7 +28,7 @@ A filter sees only a descriptor's number, and cannot be changed later.
 | **Hold the call on every descriptor, and let the tracer look at the file** | Chosen for pipes. A 40-byte write to the worker's own file takes 17 to 19 µs in place of 2, and one of 1 MB 380 to 460 µs in place of 350. |
 | Add a filter at each `dup` | Not built. A process can have only one listener, and needs `no_new_privs` for a new filter. |
 | Step through every call after a `dup` | Not built. A shell copies its output for each redirection, and `open` makes copies too. |
-| Hold `lseek` on every descriptor too | Not built. A handler could then give EINTR to a seek in a data file, so every worker with a log and such a handler would have to be traced, and would lose remote execution. |
+| Hold `lseek` on every descriptor too | Not built. A handler could then give EINTR to a seek in a data file, so every worker with a log and such a handler would have to be traced. [They now are](spread-handler-breaks-pread.md), so only the cost to each seek still speaks against it. |
 
 So `lseek`, `pread` and `pwrite` are held only at the inherited numbers, and fail with ESPIPE elsewhere. Unlike a late write, that is loud, except in `aio_write`. It is the known issue `spread-file-lacks-calls`.
 The runner copies their buffers with `process_vm_readv` and `process_vm_writev`, which wait for a segment's pages. It passes no signal on meanwhile, which is why a pipe's writes do not use them.

@@ -259,6 +259,18 @@ def test_a_worker_reads_and_writes_its_shared_output_at_offsets(cluster, folder)
     """)
 
 
+def test_a_handler_interrupts_no_call_at_an_offset(cluster, folder):
+    """The worker has no pipe. Its standard output is its own file, and its standard error is forwarded."""
+    agree(cluster, folder, """
+        log = os.open("log", os.O_RDWR | os.O_CREAT | os.O_TRUNC)
+        say(wait(start('''
+        signal(SIGALRM, lambda *_: 0); setitimer(ITIMER_REAL, .002, .002); byte = ctypes.create_string_buffer(1)
+        results = {(libc.pwrite(file, byte, 1, 0), libc.pread(file, byte, 1, 0), libc.lseek(file, 0, 0)) for file in [1] * 3000 + [2] * 100}
+        setitimer(ITIMER_REAL, 0); say(results)
+        ''', lambda: (os.dup2(log, 2), os.dup2(os.open("own", os.O_RDWR | os.O_CREAT | os.O_TRUNC), 1)))), open("own").read())
+    """)
+
+
 LOCKS = {
     "flock": ("libc.flock({}, 2)", "libc.flock({}, 2 | 4)", "libc.flock({}, 8)"),
     "lockf": ("libc.lockf({}, 1, 0)", "libc.lockf({}, 2, 0)", "libc.lockf({}, 0, 0)"),
@@ -287,6 +299,22 @@ def test_a_workers_lock_on_its_log_excludes_others(cluster, folder, take, attemp
         say(wait(pid), {attempt.format("ours")})
         pid = start_ready("ready(); {take.format(9)}", lambda: os.dup2(os.open(f"/dev/fd/{{ours}}", os.O_WRONLY | os.O_APPEND), 9))
         os.kill(pid, SIGSTOP); say(wait(pid, os.WUNTRACED)); os.kill(pid, SIGCONT); os.kill(pid, SIGTERM); say(wait(pid))
+    """)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: spread-close-unlocks-late")
+def test_a_lock_is_free_when_a_pipe_announces_its_files_close(cluster, folder):
+    agree(cluster, folder, """
+        log = os.open("log", os.O_WRONLY | os.O_CREAT)
+        out, into = os.pipe(); gate = libc.semget(0, 1, 0o600)
+        pid = start(f'''
+        for _ in range(200):
+            again = os.open("/dev/stderr", os.O_WRONLY); libc.flock(again, 2); os.close(again); say(); semop({gate}, -1)
+        ''', lambda: (os.dup2(log, 2), os.dup2(into, 1)))
+        results = set()
+        for _ in range(200):
+            os.read(out, 1); results.add(libc.flock(log, 2 | 4)); libc.flock(log, 8); semop(gate, 1)
+        say(results, wait(pid))
     """)
 
 

@@ -34,8 +34,8 @@ struct Guest {
   static constexpr int kOffsetCalls[] = {SYS_lseek,    SYS_pread64, SYS_preadv,  SYS_preadv2,
                                          SYS_pwrite64, SYS_pwritev, SYS_pwritev2};
 
-  // A handler that restarts no call could give a held read or write EINTR, so it makes its process traced.
-  bool watches_handlers() const { return holds_writes || holds_reads; }
+  // A handler that restarts no call could give a held call EINTR, so it makes its process traced.
+  bool watches_handlers() const { return holds_writes || holds_reads || !regular_files.empty(); }
 
   bool holds(const programs::SystemCall& call) const;
 
