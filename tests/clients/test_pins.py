@@ -215,7 +215,7 @@ def test_pins_that_always_overlap_do_not_starve_another_node(start, hold):
 
 def test_a_job_ends_together_with_the_file_server_that_its_transfers_need(tmp_path):
     with LocalCluster(3) as cluster:
-        for key in range(1, 11):
+        for key in range(1, 41):
             folder = tmp_path / str(key)
             folder.mkdir()
             (folder / "fuse.gate").touch()
