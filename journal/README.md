@@ -199,6 +199,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [4,000 processes on 8 nodes](measurements/thousands-of-processes.md)
 - [Where CI's time went](measurements/time-of-ci.md)
 - [Following the manual into the code](measurements/following-the-manual.md)
+- [Every earlier reproducer, run on 0.6.0](measurements/reproducers-at-0.6.0.md)
 - [Checking the promises after the holds](measurements/checking-the-holds.md)
 - [Checking the promises without inquiries](measurements/checking-three-hops.md)
 - [Checking the promises with lent keys and crowds](measurements/checking-loans-and-crowds.md)
@@ -494,6 +495,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [sigcont-lost](bugs/sigcont-lost.md) | SIGTSTP and then SIGCONT left a sleeper stopped |
 | [sigkill-misses-setuid-program](bugs/sigkill-misses-setuid-program.md) | kill -9 of keyspan run left a program that had changed its ids running |
 | [six-hearings](bugs/six-hearings.md) | A busy segment's status could miss an exit |
+| [skipped-pages-are-charged](bugs/skipped-pages-are-charged.md) | A writer of every other page pays for those that it skips |
 | [sleeper-starves](bugs/sleeper-starves.md) | A sleeper on a mutex starved while another node had takers |
 | [slow-exit](bugs/slow-exit.md) | A release went ahead unsaved while another process was slow to exit |
 | [slow-fill](bugs/slow-fill.md) | A slowly filled buffer was taken for a private run |
@@ -517,6 +519,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [stale-after-accept-loss](bugs/stale-after-accept-loss.md) | A node that was behind with the map read old data after a recovery |
 | [stale-call-follows-claim](bugs/stale-call-follows-claim.md) | A slow agent carried out a stopped thread's call |
 | [stale-id-starves-creation](bugs/stale-id-starves-creation.md) | Calls on a removed id kept a creation from ever running |
+| [static-file-lock-eintr](bugs/static-file-lock-eintr.md) | A static program's lock on a free file gives EINTR |
 | [static-fork-hangs](bugs/static-fork-hangs.md) | A static program's child never ran |
 | [static-getppid-turns-zero](bugs/static-getppid-turns-zero.md) | A static first program's `getppid` turned to 0 |
 | [static-orphan-wrong-state](bugs/static-orphan-wrong-state.md) | A static child whose parent was killed as it forked lost its segments |

@@ -46,4 +46,5 @@ Seven cases of `clients.parked_calls` failed on the old build. `held socket` has
 - `GETNCNT` still counts a thread that is stopped from outside while it is parked, for 100 ms where it was a second. That is the row `stopped-sleeper-is-counted`. An exact count needs a new step in the protocol: the node would report each parking
   and its end, and a count would wait for the parkings that are older than itself. It was not built, since counts would then also wait for a node that froze between the two reports.
   A model tester also got that count after a `kill` from inside. It stopped a static program whose six sleepers kept getting ignored signals, and 3 of 1,395 stops were counted, against 53 of 2,100 before. None of 2,105 were in a dynamic program.
-- An interrupt counts as the freezer's for 2 s after a thaw. By our reading, a `semop` whose thread gets no core from the freeze until after then would fail with EINTR. We have not seen that.
+- An interrupt counts as the freezer's for 2 s after a thaw. We expected EINTR for a `semop` whose thread gets no core from the freeze until after then. That was wrong: in three runs a real-time loop kept such a thread waiting for 3 to 8 s after the thaw, and it slept on.
+  The warden's finisher traces the thread until it has stopped, so its call is parked however late that is.

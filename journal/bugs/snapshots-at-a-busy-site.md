@@ -48,7 +48,9 @@ A survey before the pause finds the page shards. If the job makes a segment else
 ## A smaller cluster waited for its missing machine
 The test from the installed package found this; earlier tests had restored into a new cluster. The council cannot know that the missing node obeyed the shutdown, so root must run `recover force-council`. The manual now says so.
 
-## Open
+## What is left
+The first two are limits that [the manual](../../docs/snapshots.md) states.
+
 - An owner can save a space in which a guest made an object, but only root can restore it, with `--trust`. The snapshot command does not say so.
 - On a node that is cut off, a snapshot or a restore waits for the cut to heal, and only then fails.
-- With no quota and `memory_mb = 300` on four nodes, a job that replaced a segment of 195 MB beside a stopped snapshot command got SIGBUS at 105 MB. The same job with no snapshot got it at the same size, so the snapshot is not the cause.
+- With no quota and `memory_mb = 300` on four nodes, a job that replaced a segment of 195 MB beside a stopped snapshot command got SIGBUS at 105 MB. The same job with no snapshot got it at the same size, so the snapshot is not the cause. It is [`skipped-pages-are-charged`](skipped-pages-are-charged.md).

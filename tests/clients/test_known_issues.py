@@ -68,3 +68,26 @@ def test_a_library_can_read_the_programs_status_stream_as_wide_characters(cluste
 @known("attach-steals-mains-signal", is_race=True)
 def test_an_attach_takes_no_signal_that_is_due_in_the_first_thread(cluster):
     assert cluster.run(0, [CLIENTS / "sleeper", "attach"], check=False).stdout == ""
+
+
+@known("static-file-lock-eintr", is_race=True)
+def test_a_static_programs_lock_on_a_free_file_gives_no_eintr(cluster, tmp_path):
+    source = """#include <errno.h>
+#include <signal.h>
+#include <stdio.h>
+#include <sys/file.h>
+#include <sys/sem.h>
+#include <unistd.h>
+void handle(int number) {}
+int main(void) {
+  int file = fileno(tmpfile());
+  semctl(semget(IPC_PRIVATE, 1, 0600), 0, IPC_RMID);
+  sigaction(SIGALRM, &(struct sigaction){.sa_handler = handle}, NULL);
+  for (int turn = 0; turn < 2000; ++turn) {
+    ualarm(1 + turn % 200, 0);
+    if (flock(file, LOCK_EX) != 0) return errno;
+  }
+}"""
+    run_checked(["gcc", "-static", "-x", "c", "-", "-o", tmp_path / "locker"], input=source)
+    run_checked([tmp_path / "locker"])
+    assert cluster.run(0, [tmp_path / "locker"], check=False).returncode == 0

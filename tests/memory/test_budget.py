@@ -155,6 +155,13 @@ def test_a_sparse_segment_may_be_far_larger_than_memory(small):
     assert run(small, 1, HOG, "check", 1, 16384, stride) == (16384, "ok")
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: skipped-pages-are-charged")
+def test_a_writer_of_every_other_page_pays_only_for_those():
+    with LocalCluster(3) as cluster:
+        cluster.run(0, [BIN / "memory_hog", "fill", 1, 4 * PAGES_PER_MB, 2])
+        assert sum(node["used_bytes"] for node in memory(cluster)) == pytest.approx(2 * 4 * MB, rel=0.25)  # two copies
+
+
 @pytest.mark.parametrize("remedy", ["add a node", "remove objects"])
 def test_a_repair_that_cannot_fit_stops_until_there_is_room(tmp_path, remedy):
     with small_cluster(tmp_path, limit=384 * MB) as cluster:
