@@ -1,7 +1,7 @@
 # The goals for writing to shared memory, and what stops each
 
 This gathers the figures of other entries. Ratios are times the kernel, for 24 ranks on 4 nodes of one idle guest with 32 cores. They come from [one comparison](after-loans-and-short-sections.md), unless a row links to another.
-A *floor* is what the guarantee and this guest allow. *Undone* is the gap above it, which better code could close. Most floors are estimates from counts.
+A *floor* is what the guarantee and this guest allow. *Undone* is the gap above it, which better code could close. Most floors are estimates from counts. [The release's own figures](programs-in-0.6.0.md) are later.
 
 ## With default settings
 | | Goal | Measured | Floor | What stops it |

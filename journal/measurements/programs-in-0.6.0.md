@@ -85,3 +85,66 @@ Set-up, which the ratios leave out, is a little slower. We recorded it only to a
 
 Three medians are worse than [those taken earlier with seed 131](after-loans-and-short-sections.md): the 2D stencil's is 8.3 against 7.4, the transpose's 3.6 against 3.0, and the farm's 1.6 against 1.5.
 The seed draws the shapes, and we did not run that commit with this seed, so we cannot say whether the code is the cause.
+
+## Against the first complete version
+
+The first complete version (9f4b502f) and e9142ec7 took turns in the same way, on a fresh guest of the same kind. The product in e9142ec7 is 7e9f939e's with two more fixes: da72e317 frees leaked memory, and 9b5d173e concerns lazy segments.
+Every run that finished gave the right answer. This time only the older version's image was compared with the kernel's. LAZY is a file that sets `pages.strict_saves = false`, and only 0.6.0 ran the last three commands.
+
+    bench/run imaging --on keyspan kernel --megabytes 256 --any-home --seed 223
+    bench/programs/run $NINE --config LAZY --timeout 15 --seed 223 --repeats 1    # and --held-out in place of $NINE
+    bench/programs/run processing irregular --length 0.1 --timeout 6 --seed 223 --repeats 1
+    bench/programs/run --held-out multiples --timeout 40 --seed 223 --repeats 1
+
+**Only the second round was quiet.** The host made the cores wait for 145, 1 and 54 s in the older version's rounds, and for 147, 1 and 90 s in 0.6.0's.
+
+### The imaging job in both versions
+
+| Seconds | Runs |
+|---|---|
+| the first complete version | 57.4, 41.7, 53.9 |
+| 0.6.0 | 45.8, 42.6, 52.0 |
+| the kernel | 44.9, 36.1, 45.2 |
+
+0.6.0's median is 15% lower, but it lies inside the older version's range, and in the quiet round 0.6.0 was 2% slower. So **these runs show no gain since the first version**. In that round, they took 1.16 and 1.18 times the kernel's time.
+
+### Lazy segments at full length
+
+| | 0.6.0 / kernel, seconds | Ratio |
+|---|---|---|
+| `stencil2d-zero` | 7.965 / 2.253, 4.998 / 1.565, 6.669 / 2.155 | 3.54, 3.19, 3.09 |
+| `stencil3d-zero` | 4.133 / 2.058, 2.230 / 1.348, 3.177 / 1.718 | 2.01, 1.65, 1.85 |
+| `stencil-fortran` | 4.666 / 1.384, 3.747 / 1.375, 4.541 / 1.624 | 3.37, 2.73, 2.80 |
+| `farm` | 4.586 / 1.801, 2.233 / 1.397, 3.025 / 1.726 | 2.55, 1.60, 1.75 |
+| `pipeline` | 8.503 / 2.264, 5.474 / 1.335, 6.817 / 1.518 | 3.76, 4.10, 4.49 |
+| `transpose` | 2.508 / 1.086, 2.547 / 1.102, 2.570 / 1.115 | 2.31, 2.31, 2.30 |
+| `inversion` | 1.907 / 1.235, 1.846 / 1.199, 1.746 / 1.239 | 1.54, 1.54, 1.41 |
+| `table` | 2.024 / 1.713, 1.856 / 1.731, 1.924 / 1.773 | 1.18, 1.07, 1.09 |
+| `ring` | 6.658 / 2.017, 2.546 / 1.963, 3.402 / 2.171 | 3.30, 1.30, 1.57 |
+| `infill` | 1.557 / 1.636, 1.439 / 1.305, 1.682 / 1.430 | 0.95, 1.10, 1.18 |
+| `kirchhoff` | 1.372 / 1.243, 1.360 / 1.089, 1.835 / 1.263 | 1.10, 1.25, 1.45 |
+| `multiples` | stopped / 1.294, stopped / 1.296, stopped / 1.728 | –, –, – |
+| `semblance` | 8.713 / 1.813, 3.986 / 1.101, 6.416 / 1.372 | 4.81, 3.62, 4.68 |
+| `tomography` | 5.234 / 1.347, 4.819 / 1.388, 6.343 / 1.640 | 3.89, 3.47, 3.87 |
+
+Only `table` meets its goal, and `ring` just did in the quiet round. The medians of `farm`, `ring` and `inversion` are worse than the default's. In the quiet round, all three were within the range of the default's runs.
+Two medians are worse than [earlier ones with another seed](proofs-and-three-hops.md): `ring`'s is 1.6 against 1.2, and the 2D stencil's is 3.2 against 2.7. The host does not explain the second, which held in the quiet round too.
+
+### The slow programs, with default settings
+
+| Short runs | 0.6.0 / kernel, seconds | Ratio |
+|---|---|---|
+| `binning` | stopped / 0.219, stopped / 0.211, stopped / 0.234 | –, –, – |
+| `decon_service` | 1.086 / 0.191, 1.064 / 0.160, 1.145 / 0.214 | 5.69, 6.65, 5.35 |
+| `eikonal` | stopped / 0.281, stopped / 0.263, stopped / 0.289 | –, –, – |
+| `statics` | stopped / 0.349, 4.645 / 0.283, stopped / 0.344 | –, 16.4, – |
+| `triggers` | stopped / 0.158, stopped / 0.152, stopped / 0.168 | –, –, – |
+| `bricks` | stopped / 0.957, stopped / 0.190, stopped / 0.227 | –, –, – |
+| `evolution` | 4.235 / 0.347, 3.884 / 0.407, 3.544 / 0.356 | 12.2, 9.54, 9.96 |
+| `horizon` | 3.527 / 0.242, 2.875 / 0.170, 2.888 / 0.164 | 14.6, 16.9, 17.6 |
+| `kriging` | stopped / 0.465, 5.199 / 0.370, 5.163 / 0.374 | –, 14.1, 13.8 |
+| `one_way` | 1.830 / 0.102, 1.927 / 0.110, 2.035 / 0.107 | 17.9, 17.5, 19.0 |
+
+Four programs never finished in 6 s, so their answers were not checked here. [Shorter runs](processing-programs.md) have their ratios.
+
+Since `multiples` had been stopped once at 25 s, we gave it 40. At full length it took 24.960, 23.557 and 31.856 s, against the kernel's 1.251, 1.373 and 1.352. That is 20, 17 and 24 times.
