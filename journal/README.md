@@ -203,6 +203,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [Checking the promises after the holds](measurements/checking-the-holds.md)
 - [Checking the promises without inquiries](measurements/checking-three-hops.md)
 - [Checking the promises with lent keys and crowds](measurements/checking-loans-and-crowds.md)
+- [Checking the promises of 0.6.0, and a soak](measurements/checking-0.6.0.md)
 - [Checking the promises about shared memory](measurements/checking-the-page-path.md)
 
 ## Bugs
@@ -374,6 +375,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [leak-sanitizer-fails-at-times](bugs/leak-sanitizer-fails-at-times.md) | A program with Clang's AddressSanitizer failed now and then as it ended |
 | [leak-sanitizer-fails-with-handler](bugs/leak-sanitizer-fails-with-handler.md) | A program with Clang's AddressSanitizer and a signal handler fails as it ends |
 | [library-stat-passed-over](bugs/library-stat-passed-over.md) | A library's own `stat` was skipped if the library also used `stat64` |
+| [limits-folders-stay](bugs/limits-folders-stay.md) | An expelled node keeps its key spaces' folders of limits |
 | [listing-stalls-agent](bugs/listing-stalls-agent.md) | Listing many objects froze or expelled the node |
 | [long-queue-cascade](bugs/long-queue-cascade.md) | Dropping a copy of a very long queue got the node suspected |
 | [long-queue-expels](bugs/long-queue-expels.md) | A node behind a lossless queue of 400 ms was expelled |
@@ -570,6 +572,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [uneven-after-refusals](bugs/uneven-after-refusals.md) | After a short cut, a full cluster stayed full on some nodes and half empty on others |
 | [unkillable](bugs/unkillable.md) | SIGKILL did not end a process at a hot page |
 | [unlink-bad-pointer-crashes](bugs/unlink-bad-pointer-crashes.md) | `unlink` of an unreadable path crashed, where Linux gives EFAULT |
+| [unlink-beats-creation](bugs/unlink-beats-creation.md) | A `sem_unlink` that races a creation can succeed and remove nothing |
 | [unlock-not-saved](bugs/unlock-not-saved.md) | The unlock of a wait-for-zero lock returned with its pages unsaved |
 | [unread-code-crashed-the-agent](bugs/unread-code-crashed-the-agent.md) | A late read of a thread's code crashed its agent |
 | [unserved-drain-hangs](bugs/unserved-drain-hangs.md) | The drain of a node that could not start its warden never ended |

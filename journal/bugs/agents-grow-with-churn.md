@@ -2,7 +2,7 @@
 
 **Fixed.** No release had either leak.
 
-In a soak of 15 minutes on five nodes, an agent's private memory at six rests was 26, 33, 38, 40, 45 and 52 MB. Its descriptors and threads were level.
+In [a soak](../measurements/checking-0.6.0.md#the-soak) of 15 minutes on five nodes, an agent's private memory at six rests was 26, 33, 38, 40, 45 and 52 MB. Its descriptors and threads were level.
 Resident memory cannot tell a leak from a fragmented heap. So we preloaded a library that kept a sample of the live allocations with their callers, and compared the rests of a second soak.
 
 | What grew | Cause | In 200 s |

@@ -233,6 +233,14 @@ def test_one_of_racing_unlinks_succeeds(cluster, name):
     assert [sorted(results) for results in zip(*resume(*racers))] == [["0"] + ["ENOENT"] * 5] * len(names)
 
 
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="known issue: unlink-beats-creation")
+def test_no_more_unlinks_succeed_than_creations(cluster, name):
+    creator = paused(cluster, 0, ["umask:0"], [f"open:{name}:cx:0600:0"] * 40)
+    removers = [paused(cluster, node, ["umask:0"], [f"unlink:{name}"] * 1000) for node in (1, 2)]
+    created, *removed = (results.count("0") for results in resume(creator, *removers))
+    assert sum(removed) + answers(cluster, 1, f"unlink:{name}").count("0") == created
+
+
 def test_removing_all_segments_leaves_a_semaphore_alone(cluster, name):
     answers(cluster, 0, f"open:{name}:c:0600:1", "try")
     cluster.run(2, ["ipcrm", "-a"])

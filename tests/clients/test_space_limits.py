@@ -8,7 +8,7 @@ import subprocess
 import sys
 
 import pytest
-from localcluster import BIN, eventually, run_checked
+from localcluster import BIN, LocalCluster, eventually, run_checked
 from support import read_line
 from test_spaces import ADA, BOB, open_site
 
@@ -228,3 +228,14 @@ def test_root_sets_defaults_and_caps(site):
 def test_a_bad_setting_makes_no_space(site, words, complaint):
     assert complaint in site.space("create", "bad", *words, check=False).stderr
     assert "bad" not in site.listed()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: limits-folders-stay")
+def test_a_restarted_agent_keeps_no_files_of_its_old_spaces():
+    with LocalCluster(3) as cluster:
+        command = [BIN / "keyspan", "run", "--dir", cluster.directory, "--node", "2", "--space", "job", "--"]
+        with subprocess.Popen([*command, "sh", "-c", "echo; exec sleep 600"], stdout=subprocess.PIPE) as program:
+            program.stdout.readline()
+            cluster.drill("restart", 2)
+        eventually(lambda: cluster.run(2, ["true"], check=False).returncode == 0, 300, what="the node to serve")
+        assert not (cluster.directory / "node2/run/private/limits/job").exists()
