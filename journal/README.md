@@ -3,7 +3,7 @@
 The journal records [decisions](#decisions), [measurements](#measurements) and [bugs](#bugs): the problem, what was tried, the numbers, and the wrong guesses. Figures here
 are those of the day; the current ones are in [docs/performance.md](../docs/performance.md).
 
-The first complete version is tagged `baseline`: commit 9f4b502f68d7e8c9f08e8486dcdb248189035f3e.
+The first complete version is called `baseline` here. It is commit 9f4b502f68d7e8c9f08e8486dcdb248189035f3e.
 
 Entries keep the words of their day. A *tenant* is now a lease client, a *sounder* a reachability probe, a *scout* a path probe, a *parcel* a data packet, a *letter* an envelope,
 the *census* the quota server, an *allowance* a quota, and a *journey* a remote execution.
