@@ -28,21 +28,28 @@ Runner::Flow Runner::go_back(State& state, Op& op) {
   return Flow::Next;
 }
 
-void Runner::fill(State& state, Op& op, const Value& length, bool copies) {
+void Runner::fill(State& state, Op& op, const Value& length, bool copies, bool certain) {
   if (length.unknown() || length.now > kWidest) return void(stop(Stop::WildStore));
   limit(length.step, 0, 0);
   if (copies && length.now != 0) note_read(op, state.general[kRsi], length.now);
-  store(state, state.general[kRdi], length.now, kUnknown);
+  store(state, state.general[kRdi], length.now, kUnknown, certain);
   if (length.width != 0) store(state, state.general[kRdi] + Value{length.now, length.width}, 1, kUnknown);
 }
+
+// It lies below the thread pointer, beyond the program's own thread-local data, which may have any size.
+void Runner::forget_errno(State& state) { put(state, view_.region(fs_base_).start, fs_base_, kUnknown); }
 
 Runner::Flow Runner::run_import(State& state, Op& op) {
   const Value first = state.general[kRdi];
   const bool fills = op.import == Import::Copy || op.import == Import::Fill;
-  if (fills)
-    fill(state, op, state.general[kRdx], op.import == Import::Copy);
-  else
-    put(state, fs_base_ - (64 << 10), fs_base_, kUnknown);  // errno
+  if (fills) {
+    // libc may skip a copy onto itself.
+    const bool copies = op.import == Import::Copy;
+    fill(state, op, state.general[kRdx], copies,
+         !copies || is_zero(integer(first - state.general[kRsi], 8, true)) == false);
+  } else {
+    forget_errno(state);
+  }
   if (op.import == Import::SinCos || op.import == Import::SinCosFloat) {
     for (const int number : {kRdi, kRsi})
       store(state, state.general[number], op.import == Import::SinCos ? 8 : 4, kUnknown);

@@ -175,7 +175,8 @@ Op decode_op(std::string_view bytes, uint64_t rip) {
     M(COMISD): M(UCOMISD): M(VCOMISD): M(VUCOMISD): return op.right.size = 8, is(Do::FloatCompare);
     M(VPINSRQ): return is(Do::LaneInsert);
     M(PEXTRQ): M(VPEXTRQ): return is(Do::LaneExtract);
-    M(UD0): M(UD1): M(UD2): M(STD): M(POPFQ): M(VZEROALL): M(CLZERO): M(ENTER): return op;
+    M(UD0): M(UD1): M(UD2): M(STD): M(POPFQ): M(VZEROALL): M(CLZERO): M(ENTER): M(WRFSBASE): M(WRPKRU):
+      return op;
     default: break;
   }
     // clang-format on

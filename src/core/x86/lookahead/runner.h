@@ -126,7 +126,8 @@ class Runner {
   void push(State& state, const Value& value);
   Value pop(State& state, Op& op);
   Flow go_back(State& state, Op& op);
-  void fill(State& state, Op& op, const Value& length, bool copies);
+  void fill(State& state, Op& op, const Value& length, bool copies, bool certain = true);
+  void forget_errno(State& state);
   Flow run_import(State& state, Op& op);
   Flow jump(State& state, Op& op, const Value& indirect);
   void run_division(State& state, Op& op);

@@ -143,6 +143,7 @@ bool Runner::flood(FlowGraph& graph, int loop, const State& start, std::vector<S
   for (arrive(start); !pending.empty() && !failed_;) {
     int node = pending.extract(pending.begin()).value();
     State state = before.at(node);
+    low_part_.arg = {};  // it holds for one way here at most
     do {
       Op& op = *state.at.op;
       from = node;
@@ -150,7 +151,6 @@ bool Runner::flood(FlowGraph& graph, int loop, const State& start, std::vector<S
         jump(state, op, {});
         arrive(state);
         state.at.op = view_.op_at(op.rip + op.length);
-        low_part_.arg = {};
       } else {
         if (step(state) == Flow::Stop) return false;
         const bool left = op.what == Do::Jump && op.to.type != Arg::Immediate && state.calls == calls;
@@ -158,9 +158,9 @@ bool Runner::flood(FlowGraph& graph, int loop, const State& start, std::vector<S
       }
       node = state.calls == calls ? graph.node_of(state.at.op) : kNone;
     } while (graph.holds(loop, node) && graph.nodes[node].ways_in == 1);
-    low_part_.arg = {};
     arrive(state);
   }
+  low_part_.arg = {};
   for (const State& entry : entries)
     summary_->hints.emplace_back(entry.at,
                                  hint_between(entry, before.at(graph.node_of(entry.at.op)), kDepths));

@@ -5,6 +5,7 @@
 
 #include <bit>
 #include <map>
+#include <set>
 
 #include "x86/lookahead/sharers.h"
 
@@ -34,21 +35,13 @@ class LapSurvey {
  public:
   LapSurvey(View& view, const FlowGraph& graph, int loop, bool framed)
       : view_(view), graph_(graph), loop_(loop), head_(graph.loops[loop].head), framed_(framed) {
-    Terms terms;
     // There may be too many slots to follow, and those that are tested are usually loaded last.
     for (size_t i = graph.loops[loop].nodes.size(); i-- > 0;) {
       const Op& op = *graph.nodes[graph.loops[loop].nodes[i]].op;
       if (op.loads && op.base == kRsp && op.what != Do::Other && op.what < Do::LaneMove)
         slots_.try_emplace({op.base, op.displacement}, kFirstSlot + slots_.size());
     }
-    for (int i = 0; i < kVariables; ++i) terms[i] = unchanged(i);
-    terms[kLeft] = terms[kRight] = kData;
-    pass(head_, terms);
-    while (!pending_.empty()) {
-      const int node = pending_.extract(pending_.begin()).value();
-      terms = before_.at(node);
-      pass(node, terms);
-    }
+    for (uint64_t known = UINT64_MAX; known != spoilt_; known = std::exchange(spoilt_, spoilt_slots())) run_lap();
   }
 
   std::vector<Count> counts() const {
@@ -67,6 +60,45 @@ class LapSurvey {
 
  private:
   using Test = std::pair<Term, Term>;
+
+  // Bytes of the frame, counted from a register's value at the start of the lap.
+  struct Bytes {
+    uint8_t base;
+    int64_t start, end;
+
+    auto operator<=>(const Bytes&) const = default;
+  };
+
+  void run_lap() {
+    before_.clear();
+    Terms terms;
+    for (int i = 0; i < kVariables; ++i) terms[i] = unchanged(i);
+    terms[kLeft] = terms[kRight] = kData;
+    pass(head_, terms);
+    while (!pending_.empty()) {
+      const int node = pending_.extract(pending_.begin()).value();
+      terms = before_.at(node);
+      pass(node, terms);
+    }
+  }
+
+  // A slot's term is true only if nothing changes its bytes but stores to the whole slot, under its own name.
+  // Any other slot is *spoilt*, and gives data.
+  uint64_t spoilt_slots() const {
+    uint64_t spoilt = spoilt_;
+    for (const auto& [place, slot] : slots_) {
+      if (slot >= kVariables || widest_reads_[slot] == 0) continue;
+      const Bytes read{place.first, place.second, place.second + widest_reads_[slot]};
+      const auto may_change_part = [&](const Bytes& stored) {
+        const bool replaces = stored.start == read.start && stored.end >= read.end;
+        return stored.base != read.base || (!replaces && stored.start < read.end && read.start < stored.end);
+      };
+      if (stores_anywhere_in_frame_ || std::ranges::any_of(stored_, may_change_part) ||
+          (read.base == kRsp && read.start < pushes_end_) || (uses_pointers_ && !is_own(slot)))
+        spoilt |= uint64_t{1} << slot;
+    }
+    return spoilt;
+  }
 
   // Runs on to the next place where ways part or meet.
   void pass(int node, Terms& terms) {
@@ -88,12 +120,28 @@ class LapSurvey {
     }
   }
 
+  bool is_frame_base(uint8_t number) const { return number == kRsp || (number == kRbp && framed_); }
+
+  static bool is_followed(uint8_t number, const Terms& terms) {
+    return terms[number].plain && terms[number].inputs == unchanged(number).inputs;
+  }
+
+  bool names_slot(const Op& op, const Terms& terms) const {
+    return op.index == kNoRegister && !op.fs && is_frame_base(op.base) && is_followed(op.base, terms);
+  }
+
+  void note_store(const Op& op, const Terms& terms) {
+    if (names_slot(op, terms)) {
+      const int64_t start = terms[op.base].offset + op.displacement;
+      stored_.insert({op.base, start, start + op.bytes});
+    } else {
+      stores_anywhere_in_frame_ |= is_frame_base(op.base) || is_frame_base(op.index);
+    }
+  }
+
   int variable(const Op& op, const Arg& arg, const Terms& terms) {
     if (arg.type == Arg::General) return arg.number;
-    if (arg.type != Arg::Memory || op.index != kNoRegister || op.fs ||
-        (op.base != kRsp && (op.base != kRbp || !framed_)) || !terms[op.base].plain ||
-        terms[op.base].inputs != unchanged(op.base).inputs)
-      return kNoVariable;
+    if (arg.type != Arg::Memory || !names_slot(op, terms)) return kNoVariable;
     const int slot =
         slots_.try_emplace({op.base, terms[op.base].offset + op.displacement}, kFirstSlot + slots_.size())
             .first->second;
@@ -105,7 +153,9 @@ class LapSurvey {
   Term read(const Op& op, const Arg& arg, const Terms& terms) {
     if (arg.type == Arg::None || arg.type == Arg::Immediate) return {.offset = op.immediate};
     const int number = variable(op, arg, terms);
-    return number == kNoVariable ? kData : arg.size < 4 ? mix(op, terms[number], {}) : terms[number];
+    if (number == kNoVariable || (spoilt_ >> number & 1) != 0) return kData;
+    widest_reads_[number] = std::max(widest_reads_[number], arg.size);
+    return arg.size < 4 ? mix(op, terms[number], {}) : terms[number];
   }
 
   static Term mix(const Op& op, const Term& a, const Term& b) {
@@ -152,6 +202,8 @@ class LapSurvey {
       terms[kLeft] = op.what == Do::Cmp ? read(op, op.left, terms) : value;
       terms[kRight] = op.what == Do::Cmp ? read(op, op.right, terms) : Term();
     }
+    if (op.stores) note_store(op, terms);
+    if (op.what == Do::Push) pushes_end_ = is_followed(kRsp, terms) ? std::max(pushes_end_, top.offset) : INT64_MAX;
     if (const int slot = op.stores ? variable(op, {Arg::Memory}, terms) : kNoVariable; slot != kNoVariable)
       terms[slot] = value;
     else if (op.base != kRsp || op.index != kNoRegister || terms[kRsp] != unchanged(kRsp))
@@ -190,8 +242,7 @@ class LapSurvey {
     if (!counter.plain || test == kOverflow || test == kParity || !is_fixed(bound)) return std::nullopt;
     const Term& next = after_lap(std::countr_zero(counter.inputs));
     const bool in_reach = !all_of(counter.inputs | bound.inputs, [&](int input) { return is_own(input); });
-    if (!next.plain || next.inputs != counter.inputs || next.offset == 0 || (in_reach && uses_pointers_))
-      return std::nullopt;
+    if (!next.plain || next.inputs != counter.inputs || next.offset == 0) return std::nullopt;
     return Count{
         side_of(counter), bound.plain || bound.inputs == 0 ? std::optional(side_of(bound)) : std::nullopt,
         next.offset,      sizes_.at(exit),
@@ -225,6 +276,11 @@ class LapSurvey {
   std::map<int, uint8_t> sizes_;                      // of their tests
   std::map<std::pair<uint8_t, int64_t>, int> slots_;  // by their base and offset
   std::array<const Op*, kVariables> users_{};
+  std::array<uint8_t, kVariables> widest_reads_{};
+  std::set<Bytes> stored_;
+  bool stores_anywhere_in_frame_ = false;
+  int64_t pushes_end_ = INT64_MIN;  // from rsp: they store only below this
+  uint64_t spoilt_ = 0;
 };
 
 }  // namespace
