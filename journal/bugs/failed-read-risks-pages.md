@@ -23,3 +23,8 @@ The rights must come before the bytes, and only the bytes show that the read wor
 ## Test
 
 `tests/clients/test_short_reads.py` empties the file while the first fault waits, and cuts the node off when the read has returned. Another node then cannot read the buffer's last page. The failure is not strict, since the 200 ms may pass first.
+
+## The fix
+A system call now gets no proof, so each page's right is taken only as the kernel stores to it. That deleted `rest_of_read`, and the BPF program's look at the file. `test_pages_that_a_short_read_left_alone_outlast_its_node` passes, and `test_a_read_proves_nothing` replaces the test of the fast path.
+
+**Cost.** A `read` over saved pages waits once for each: about 3,100 waits for three reads of 4 MB, where there were under 385. A first fill is as fast as before. gfortran copies from its own buffer, so its reads are still proven.

@@ -16,3 +16,5 @@ The guarantees allow that loss: the code was bound to write the page, barring a 
 - Excusing a page only for some time after its alarm. The right comes when the fault heals, which the sweeper cannot see.
 
 **Also seen.** The surviving sweepers' agents wrote "SIGBUS at ..." for their open requests, though the threads had left those faults and got no signal. The page was really lost, so the line was left as it is.
+
+**Later.** The system was [fixed instead](signal-cuts-proof.md), and the test is strict again.

@@ -10,7 +10,6 @@ from test_exits import healed, machines  # noqa: F401 (fixtures)
 SIZE = 8 << 20
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: failed-read-risks-pages")
 def test_pages_that_a_short_read_left_alone_outlast_its_node(world, tmp_path):
     misses = lambda: world.machines.ask_agent(VICTIM, "activity")["counters"]["page_misses"]  # noqa: E731
     id, file = world.make(f"libc.shmget({{key}}, {SIZE}, 0o1600)"), tmp_path / "model"
@@ -28,3 +27,14 @@ def test_pages_that_a_short_read_left_alone_outlast_its_node(world, tmp_path):
     world.machines.drill("cut", VICTIM)
     world.observer.begin(f"ctypes.string_at({here + SIZE - 1}, 1)")
     assert select.select([world.observer.link], [], [], 2)[0] and world.observer.result() == b"\7"
+
+
+def test_a_direct_read_out_of_order_at_the_end_of_a_file_asks_for_no_page(world, tmp_path):
+    misses = lambda: world.machines.ask_agent(VICTIM, "activity")["counters"]["page_misses"]  # noqa: E731
+    id, file = world.make(f"libc.shmget({{key}}, {SIZE}, 0o1600)"), tmp_path / "model"
+    file.touch()
+    there = world.victim(f"libc.shmat({id}, None, 0)")
+    before = misses()
+    parts = f"(ctypes.c_long * 4)({there + 4096}, 4096, {there}, 4096)"
+    assert world.victim(f"libc.readv(os.open('{file}', os.O_RDONLY | os.O_DIRECT), {parts}, 2)") == 0
+    assert misses() == before

@@ -154,8 +154,6 @@ void spin() {
     std::signal(SIGALRM, [](int) { siglongjmp(on_alarm, 1); });
     for (alarm(2); time(nullptr) == second; usleep(200)) touch(page, add_under_a_spin_lock);
     alarm(0);
-  } else {
-    std::fprintf(stderr, "gave up page %lu\n", page);
   }
   change_lock(kLocks, 1);
   released(1);

@@ -1,7 +1,6 @@
 """Faults while nodes sweep through a segment, take turns at hot pages and read from a disk into pages."""
 
 import random
-import re
 import subprocess
 
 import pytest
@@ -66,10 +65,6 @@ class Sweepers:
         guarded = [page for page in range((lock - 1) * LOCK_PAGES, lock * LOCK_PAGES) if lock and writes[page]]
         return [*guarded, *(range(first, end + ahead) if end else ())]
 
-    def given_up(self, seat):
-        """The pages that it was bound to write, but for a signal. The right to one can come after its next release."""
-        return map(int, re.findall(r"gave up page (\d+)", (self.run.folder / f"sweeper{seat}.log").read_text()))
-
     def verdict(self):
         """Returns the lost pages."""
         self.run.await_whole()
@@ -88,8 +83,7 @@ class Sweepers:
         print(f"{sum(self._column(3, seats=True))} accesses, {len(ever_lost)} pages gave SIGBUS")
         lost_blank = self._column(4)
         blank = {page for page in ever_lost if self.strict and lost_blank[page]}
-        seats = set(range(len(self.seats)))
-        assert not sorted(ever_lost.difference(blank, *map(self.at_risk, seats), *map(self.given_up, seats - set(living))))
+        assert not sorted(ever_lost.difference(blank, *map(self.at_risk, range(len(self.seats)))))
         return {page for page in ever_lost if errors[page] > before[page]}
 
 

@@ -5,6 +5,6 @@ set_target_properties(judge PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_
 # The tests build the kernels in several ways. This is for the linter.
 file(GLOB kernels CONFIGURE_DEPENDS kernels/*.c)
 add_library(proof_kernels OBJECT EXCLUDE_FROM_ALL ${kernels})
-target_compile_options(proof_kernels PRIVATE -Wno-unused-parameter -Wno-unknown-pragmas)
+target_compile_options(proof_kernels PRIVATE -Wno-unused-parameter -Wno-unused-variable -Wno-unknown-pragmas -Wno-attributes)
 
 keyspan_pytests(proofs CORES 2)

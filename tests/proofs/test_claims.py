@@ -12,7 +12,8 @@ from random_programs import program
 PROVABLE = ["axpyonly.f", "binstack.c", "copies.c", "fd3d.f", "fft.f", "gain.c", "handled.c", "nmo.c", "openmp.c", "openmp3d.f",
             "rowptr.c", "saxpy.f", "sparse.c", "sponge.c", "tridag.f"]
 OTHERS = ["alarmed.c", "checked.f", "despike.c", "header.c", "kirch.f", "mute.c", "qsorted.c", "scatter.c", "shell.f", "stolen.c",
-          "threaded.c", "timed.c", "moved.c", "waited.c", "aliased.c", "domain.c", "inplace.c"]
+          "threaded.c", "timed.c", "moved.c", "waited.c", "aliased.c", "domain.c", "inplace.c", "jumped.c",
+          "flagged.c"]
 # The first takes too many steps for a page, and the second reloads its addresses from memory that the threads share.
 TOO_HARD = [("fft.f", "-O0"), ("openmp3d.f", "-O0")]
 WAYS = [f"{compiler} {flags}" for flags in ("-O0", "-O2", WIDEST, "-Os -fstack-protector-all") for compiler in ("gcc", "clang-19")]

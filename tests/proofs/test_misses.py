@@ -19,7 +19,7 @@ def misses(cluster):
 
 
 @pytest.mark.parametrize("kernel,flags", [
-    ("sponge.c", "-O2"), ("fd3d.f", "-O2"), ("gain.c", "-O2"), ("handled.c", "-O0"), ("copies.c", "-O2"), ("freadin.c", "-O2"),
+    ("sponge.c", "-O2"), ("fd3d.f", "-O2"), ("gain.c", "-O2"), ("handled.c", "-O0"), ("copies.c", "-O2"),
     ("record.f", "-O2"), ("openmp.c", "-O3"), ("openmp3d.f", "-O2"),
     ("sponge.c", "-O3 -mtune=znver3"), ("fd3d.f", WIDEST), ("openmp3d.f", WIDEST),
     ("sponge.c", "-O2 -static"), ("fd3d.f", "-O2 -static"), ("gain.c", "-O2 -static"), ("copies.c", "-O2 -static"),
@@ -40,6 +40,12 @@ def test_a_bound_that_the_kernel_may_change_proves_nothing(cluster, tmp_path):
     if status == 77:
         pytest.skip("this kernel has no asynchronous reads")
     assert status == 0
+    assert misses(cluster) - before >= PAGES
+
+
+def test_a_read_proves_nothing(cluster, tmp_path):
+    before = misses(cluster)
+    cluster.run(0, [build("freadin.c", "-O2", tmp_path), 2, 1501, 700, 0])
     assert misses(cluster) - before >= PAGES
 
 

@@ -16,8 +16,8 @@ struct cursor {
 #define WAIT(name, loop)                                                                       \
   __attribute__((noinline)) static void name(volatile float* out, volatile int* flag, int n) { \
     int i = 0, done = 0;                                                                       \
-    struct cursor at = {0, 0}, start = {0, 0}; \
-    volatile int counts[2] = {0, 0}; \
+    struct cursor at = {0, 0}, start = {0, 0};                                                 \
+    volatile int counts[2] = {0, 0};                                                           \
     out[0] = 1;                                                                                \
     loop;                                                                                      \
     for (int k = 0; k < 9000; k++) out[k] = i + done;                                          \
@@ -40,10 +40,11 @@ WAIT(lending, for (register int k = 0; k < n; k = i + 1) retry(flag, (i = k, &i)
 
 KERNEL {
   static void (*const waits[])(volatile float*, volatile int*, int) = {
-      plain,    counting,   in_turn,     summing,  round_robin, backing_off,
-      retrying, going_back, putting_off, for_ages, from_zero, restarting, by_index, by_byte, lending};
+      plain,       counting, in_turn,   summing,    round_robin, backing_off, retrying, going_back,
+      putting_off, for_ages, from_zero, restarting, by_index,    by_byte,     lending};
   timer_t timer;
-  timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGRTMIN}, &timer);
+  timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGRTMIN},
+               &timer);
   signal(SIGRTMIN, give_up);
   for (volatile size_t i = 0; i < sizeof waits / sizeof *waits; i++) {
     if (sigsetjmp(given_up, 1) != 0) continue;

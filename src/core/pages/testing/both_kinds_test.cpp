@@ -50,5 +50,15 @@ TEST_F(BothKinds, TakingALockWaitsOnlyForStrictPages) {
   EXPECT_EQ(cluster.nodes[0].cache.right(strict, 0), Access::Read);
 }
 
+TEST_F(BothKinds, AWriteThatASignalBrokeOffPutsNoPageAtRiskAfterItsThreadsRelease) {
+  for (const SegmentId segment : {strict, lazy}) {
+    cluster.store(1, segment, 0, 7);
+    ASSERT_EQ(cluster.nodes[0].memory.touch(cluster.nodes[0].cache, 1, segment, 0, Access::Write), nullptr);
+    cluster.save(0);
+    EXPECT_FALSE(
+        cluster.run_until([&] { return cluster.nodes[0].cache.right(segment, 0) == Access::Write; }, 1s));
+  }
+}
+
 }  // namespace
 }  // namespace keyspan::pages

@@ -70,7 +70,7 @@ Runner::Flow Runner::jump(State& state, Op& op, const Value& indirect) {
     if (const Value target = load(state, op, address_of(state, op), 8, true); target.constant()) {
       name_import(view_, op, target.now);
       if (op.import >= Import::Ipc) return stop(Stop::SystemCall);
-      if (op.import != Import::None) return run_import(state, op);
+      if (op.import > Import::Returns) return run_import(state, op);
     }
   }
   if (!indirect.constant()) return stop(Stop::UnknownTarget);

@@ -1,7 +1,7 @@
 #pragma once
 
 // Runs a sleeping thread's code ahead, on what can be known, to find the pages of segments that it is bound
-// to write before its next system call, unless a signal stops it, and those that it will probably read.
+// to write before its next system call, and those that it will probably read.
 
 #include <memory>
 #include <string_view>

@@ -15,9 +15,13 @@ Import import_named(std::string_view library, std::string_view name) {
             " semop semtimedop semctl semget msgsnd msgrcv msgctl msgget shmat shmdt shmctl shmget syscall "))
     return Import::Ipc;
   if (among(name,
-            " exit _exit abort longjmp siglongjmp __longjmp_chk __stack_chk_fail _gfortran_stop_string "
+            " exit _exit abort __stack_chk_fail _gfortran_stop_string "
             "_gfortran_stop_numeric "))
     return Import::Ends;
+  if (among(name,
+            " longjmp _longjmp siglongjmp __longjmp_chk setcontext swapcontext pthread_exit thrd_exit "
+            "__cxa_throw "))
+    return Import::Jumps;
   if (among(name,
             " write printf fprintf __printf_chk __fprintf_chk puts fputs fwrite fflush perror kill raise "
             "signal __sysv_signal alarm getpid unlink close "))
@@ -25,7 +29,8 @@ Import import_named(std::string_view library, std::string_view name) {
   if (library == "libgcc_s.so.1" && among(name, " __mulsc3 __muldc3 __divsc3 __divdc3 __powisf2 __powidf2 "))
     return Import::Pure;
   if (library == "libc.so.6")
-    return among(name, " memcpy memmove ") ? Import::Copy : name == "memset" ? Import::Fill : Import::None;
+    return among(name, " memcpy memmove ") ? Import::Copy : name == "memset" ? Import::Fill : Import::Returns;
+  if (library == "libpthread.so.0" || library == "libkeyspan.so") return Import::Returns;
   if (library == "libmvec.so.1")
     return name.find("sincos") == std::string_view::npos ? Import::Pure : Import::None;
   if (library != "libm.so.6") return Import::None;

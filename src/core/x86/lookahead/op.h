@@ -23,7 +23,19 @@ enum class Do : uint8_t {
 // clang-format on
 
 // What a function of glibc is known to do.
-enum class Import : uint8_t { None, Pure, SinCos, SinCosFloat, Copy, Fill, Ipc, Harmless, Ends };
+enum class Import : uint8_t {
+  None,
+  Returns,
+  Pure,
+  SinCos,
+  SinCosFloat,
+  Copy,
+  Fill,
+  Ipc,
+  Harmless,
+  Ends,
+  Jumps
+};
 
 struct Arg {
   enum Type : uint8_t { None, General, High, Immediate, Memory, Vector, Else };
@@ -31,6 +43,8 @@ struct Arg {
   uint8_t number = 0;
   uint8_t size = 0;
 };
+
+inline bool names(const Arg& arg, uint8_t number) { return arg.type == Arg::General && arg.number == number; }
 
 struct CodePage;
 struct FlowGraph;

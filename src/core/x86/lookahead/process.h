@@ -84,6 +84,7 @@ enum class Stop : uint8_t {
   DataLoop,       // whose end depends on unknown data
   UnknownTarget,  // of a jump
   Instruction,
+  Handler,  // of a signal, which might jump out of the code
   Budget,
   Far,   // enough pages are proven
   Idle,  // it has long found no more

@@ -1,6 +1,6 @@
 #include "x86/lookahead/runner.h"
 
-#include "x86/lookahead/sharers.h"
+#include "x86/lookahead/handlers.h"
 
 namespace keyspan::x86::ahead {
 
@@ -26,8 +26,14 @@ Proof Runner::prove(const ThreadStart& start, const Ignored& ignored) {
   changing_ = {start.rseq};
   if (effort_.useful) go_well_past(*effort_.useful);
   stack_ = view_.region(start.general[kRsp]);
-  if (start.crash_handler != 0) survey_handlers(view_, {start.crash_handler}, fs_base_, changing_);
-  if (!survey_handlers(view_, start.handlers, fs_base_, changing_)) view_.distrust_variables();
+  // Nothing can give the rights back before a thread that has jumped out of its loop goes on. So there is no
+  // proof beside a handler that might do that.
+  const HandlerEffects handlers = survey_handlers(view_, start.handlers, fs_base_, changing_);
+  if (handlers.jump_out || handlers.are_obscure ||
+      (start.crash_handler != 0 &&
+       survey_handlers(view_, {start.crash_handler}, fs_base_, changing_).jump_out))
+    return {.stop = Stop::Handler, .steps = view_.cost()};
+  if (handlers.change_anything) view_.distrust_variables();
 
   State state;
   for (int i = 0; i < 16; ++i)

@@ -9,8 +9,6 @@ namespace {
 constexpr uint64_t kLongestFunction = 128 << 10;
 constexpr size_t kMostParts = 8;
 
-bool names(const Arg& arg, uint8_t number) { return arg.type == Arg::General && arg.number == number; }
-
 // Reads the whole function, and the parts of it that the compiler has moved elsewhere.
 std::optional<Frame> survey_frame(View& view, Span function) {
   Frame frame;
@@ -78,45 +76,6 @@ bool uses_own_slot(View& view, const Op& op) {
   if (!known->second) return false;
   const Frame& frame = *known->second;
   return !frame.taken_from_rsp && (frame.has_pointer ? !frame.taken_from_rbp : op.base == kRsp);
-}
-
-bool survey_handlers(View& view, std::vector<uint64_t> pending, uint64_t fs_base, std::vector<Span>& stored) {
-  const uint64_t number = view.new_mark();
-  std::vector<bool> framed(pending.size());  // whether rbp is known to point into the stack
-  for (int left = 400; !pending.empty(); --left) {
-    Op& op = *view.op_at(pending.back());
-    bool frame = framed.back();
-    pending.pop_back(), framed.pop_back();
-    if (op.mark == number && op.mark_context <= frame) continue;
-    op.mark = number, op.mark_context = frame;
-    if (left <= 0 || !view.is_current(op) || op.what == Do::Refuse || op.what == Do::SystemCall ||
-        op.what == Do::Atomic || op.what == Do::RepStore || op.what == Do::RepMove)
-      return false;
-    const bool is_static = op.base == kNoRegister && op.index == kNoRegister;
-    const uint64_t address = op.displacement + (op.fs ? fs_base : 0);
-    if (op.stores && is_static)
-      stored.push_back({address, address + op.bytes});
-    else if (op.stores && op.base != kRsp && (op.base != kRbp || !frame))
-      return false;
-    if (op.what == Do::Lea && is_static && view.region(address).writable) return false;
-    if ((op.generals_written >> kRbp & 1) != 0)
-      frame = op.what == Do::Move && op.right.type == Arg::General && op.right.number == kRsp;
-    bool goes_on = op.what != Do::Return && op.what != Do::Jump;
-    if (op.what == Do::Jump || op.what == Do::JumpIf || op.what == Do::Call) {
-      Op* stub = op.to.type == Arg::Immediate ? view.op_at(op.immediate) : &op;
-      if (stub->what == Do::Nothing) stub = view.op_at(stub->rip + stub->length);
-      if (stub == &op || (stub->what == Do::Jump && stub->to.type != Arg::Immediate)) {
-        if (stub->to.type != Arg::Memory || (stub->base & stub->index) != kNoRegister) return false;
-        name_import(view, *stub, view.original(stub->displacement, 8).now);
-        if (stub->import < Import::Ipc) return false;
-        goes_on &= stub->import != Import::Ends || op.what == Do::JumpIf;
-      } else {
-        pending.push_back(op.immediate), framed.push_back(frame);
-      }
-    }
-    if (goes_on) pending.push_back(op.rip + op.length), framed.push_back(frame);
-  }
-  return true;
 }
 
 }  // namespace keyspan::x86::ahead

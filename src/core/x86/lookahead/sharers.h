@@ -1,13 +1,10 @@
 #pragma once
 
-// Which of a thread's variables can be changed behind its back, by a signal's handler or another thread.
+// Which of a thread's variables another thread can change behind its back.
 
 #include "x86/lookahead/view.h"
 
 namespace keyspan::x86::ahead {
-
-// Adds the globals that the handlers at `pending` store to. False if they may change others and come back.
-bool survey_handlers(View& view, std::vector<uint64_t> pending, uint64_t fs_base, std::vector<Span>& stored);
 
 // The part of a function that holds `rip`, if its file has a table for unwinding.
 std::optional<Span> function_at(View& view, uint64_t rip);

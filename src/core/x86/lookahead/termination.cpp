@@ -41,7 +41,8 @@ class LapSurvey {
       if (op.loads && op.base == kRsp && op.what != Do::Other && op.what < Do::LaneMove)
         slots_.try_emplace({op.base, op.displacement}, kFirstSlot + slots_.size());
     }
-    for (uint64_t known = UINT64_MAX; known != spoilt_; known = std::exchange(spoilt_, spoilt_slots())) run_lap();
+    for (uint64_t known = UINT64_MAX; known != spoilt_; known = std::exchange(spoilt_, spoilt_slots()))
+      run_lap();
   }
 
   std::vector<Count> counts() const {
@@ -203,7 +204,8 @@ class LapSurvey {
       terms[kRight] = op.what == Do::Cmp ? read(op, op.right, terms) : Term();
     }
     if (op.stores) note_store(op, terms);
-    if (op.what == Do::Push) pushes_end_ = is_followed(kRsp, terms) ? std::max(pushes_end_, top.offset) : INT64_MAX;
+    if (op.what == Do::Push)
+      pushes_end_ = is_followed(kRsp, terms) ? std::max(pushes_end_, top.offset) : INT64_MAX;
     if (const int slot = op.stores ? variable(op, {Arg::Memory}, terms) : kNoVariable; slot != kNoVariable)
       terms[slot] = value;
     else if (op.base != kRsp || op.index != kNoRegister || terms[kRsp] != unchanged(kRsp))

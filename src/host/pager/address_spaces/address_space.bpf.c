@@ -48,17 +48,12 @@ struct super_block {
 struct inode {
   struct super_block* i_sb;
   unsigned long i_ino;
-  unsigned short i_mode;
-  unsigned i_rdev;
-  long long i_size;
 };
 struct file {
   struct inode* f_inode;
   void* private_data;
-  long long f_pos;
 };
 struct fdtable {
-  unsigned max_fds;
   struct file** fd;
 };
 struct files_struct {
@@ -121,14 +116,7 @@ struct bpf_iter__task {
 #pragma clang attribute pop
 
 enum { kReaderShift = 8, kReadable = 1, kWritable = 2, kMayShare = 0x80, kBusy = 16 };
-enum {
-  kRead = 0,
-  kPread = 17,
-  kFileType = 0170000,
-  kRegular = 0100000,
-  kCharacters = 0020000,
-  kZeros = 1 << 20 | 5
-};
+enum { kKeyShift = 32, kKeyMask = 15 };
 
 struct AddressSpaceCall call SEC(".data.call");
 
@@ -164,6 +152,7 @@ static long describe(struct task_struct* task, struct vm_area_struct* area, void
       .readable = (BPF_CORE_READ(area, vm_flags) & kReadable) != 0,
       .writable = (BPF_CORE_READ(area, vm_flags) & kWritable) != 0,
       .shared = (BPF_CORE_READ(area, vm_flags) & kMayShare) != 0,
+      .protection_key = BPF_CORE_READ(area, vm_flags) >> kKeyShift & kKeyMask,
   };
   return 0;
 }
@@ -175,33 +164,6 @@ SEC("iter/task") int find_mapping(struct bpf_iter__task* context) {
   call.memory = (__u64)BPF_CORE_READ(task, mm);
   call.error = bpf_find_vma(task, call.address, describe, NULL, 0);
   return 1;
-}
-
-static long clip_read(struct task_struct* task, struct vm_area_struct* area, void* unused) {
-  const __u64 end = (BPF_CORE_READ(area, vm_flags) & kWritable) != 0 ? BPF_CORE_READ(area, vm_end) : 0;
-  if (call.thread.read_end > end) call.thread.read_end = end;
-  return 0;
-}
-
-// Only a regular file or /dev/zero is sure to give all that it has. Those of /sys claim to have one page.
-// The file's position stays at the start of a read until the call ends.
-static __always_inline __u64 bytes_to_read(const struct task_struct* task, const struct pt_regs* saved) {
-  const __u64 most = 0x7ffff000;
-  const __u64 wanted = saved->dx < most ? saved->dx : most;
-  const struct fdtable* table = BPF_CORE_READ(task, files, fdt);
-  const __u32 descriptor = saved->di;
-  if ((saved->orig_ax != kRead && saved->orig_ax != kPread) || descriptor >= BPF_CORE_READ(table, max_fds))
-    return 0;
-  const struct file* file = NULL;
-  bpf_probe_read_kernel(&file, sizeof(file), BPF_CORE_READ(table, fd) + descriptor);
-  const struct inode* inode = BPF_CORE_READ(file, f_inode);
-  const unsigned type = BPF_CORE_READ(inode, i_mode) & kFileType;
-  if (type == kCharacters && BPF_CORE_READ(inode, i_rdev) == kZeros) return wanted;
-  const __u64 size = BPF_CORE_READ(inode, i_size);
-  __u64 position = BPF_CORE_READ(file, f_pos);
-  if (saved->orig_ax == kPread) position = call.thread.general[10];
-  if (type != kRegular || size <= 4096 || position >= size) return 0;
-  return size - position < wanted ? size - position : wanted;
 }
 
 // They are in memory, as XSAVE lays them out, once the thread has left its processor.
@@ -247,7 +209,7 @@ static __always_inline void find_other_writers(const struct task_struct* task) {
   }
 }
 
-static __always_inline void read_the_rest(struct task_struct* task, const struct pt_regs* saved) {
+static __always_inline void read_the_rest(struct task_struct* task) {
   const char* actions =
       (const char*)BPF_CORE_READ(task, sighand) + bpf_core_field_offset(struct sighand_struct, action);
   for (int i = 0; i < 64; ++i)
@@ -255,10 +217,6 @@ static __always_inline void read_the_rest(struct task_struct* task, const struct
                           actions + i * bpf_core_type_size(struct k_sigaction));
   read_vectors(task);
   find_other_writers(task);
-  const __u64 length = bytes_to_read(task, saved);
-  call.thread.read_start = saved->si;
-  call.thread.read_end = saved->si + length;
-  if (length == 0 || bpf_find_vma(task, call.address, clip_read, NULL, 0) != 0) call.thread.read_end = 0;
 }
 
 SEC("iter/task") int read_thread(struct bpf_iter__task* context) {
@@ -281,7 +239,7 @@ SEC("iter/task") int read_thread(struct bpf_iter__task* context) {
                              BPF_CORE_READ(task, group_leader, mm) == NULL ||
                              BPF_CORE_READ(task, children.next) != &task->children ||
                              BPF_CORE_READ(task, ptraced.next) != &task->ptraced;
-  if (call.address != 0) read_the_rest(task, saved);
+  if (call.address != 0) read_the_rest(task);
   // It may have been about to sleep at first, but cannot have woken and slept again as well.
   const int still = asleep && BPF_CORE_READ(task, __state) != 0 && BPF_CORE_READ(task, nvcsw) - sleeps <= 1;
   call.error = still ? 0 : -kBusy;

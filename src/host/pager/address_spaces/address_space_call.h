@@ -26,6 +26,7 @@ struct KernelMapping {
   __u8 readable;
   __u8 writable;
   __u8 shared;
+  __u8 protection_key;
 };
 
 // A thread that sleeps in a fault.
@@ -43,9 +44,7 @@ struct SleepingThread {
   __u8 is_addressee;
 
   // Only if it is read fully.
-  __u64 handlers[64];  // of each signal
-  __u64 read_start;    // what its system call is bound to fill from a file, in the mapping of its fault
-  __u64 read_end;
+  __u64 handlers[64];    // of each signal
   __u64 vectors[32][2];  // their low 16 bytes
   __u32 known_vectors;
   __u8 has_transfers;  // it has set up a way for the kernel or a device to write its memory between its calls

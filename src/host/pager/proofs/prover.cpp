@@ -24,8 +24,12 @@ x86::ahead::ThreadStart start_of(const SleepingThread& thread) {
   start.known_vectors = thread.known_vectors;
   std::memcpy(&start.vectors, thread.vectors, sizeof(start.vectors));
   if (is_function(thread.handlers[SIGSEGV - 1])) start.crash_handler = thread.handlers[SIGSEGV - 1];
-  for (const uint64_t handler : thread.handlers) {
-    if (is_function(handler) && handler != start.crash_handler) start.handlers.push_back(handler);
+  for (int signal = 1; signal <= std::ssize(thread.handlers); ++signal) {
+    const uint64_t handler = thread.handlers[signal - 1];
+    const bool is_libcs =
+        signal == __SIGRTMIN || signal == __SIGRTMIN + 1;  // every threaded program has these
+    if (is_function(handler) && handler != start.crash_handler && !is_libcs)
+      start.handlers.push_back(handler);
   }
   return start;
 }
@@ -42,13 +46,6 @@ std::vector<pages::SegmentRange> ranges_of(std::span<const Span> spans, std::spa
     }
   }
   return ranges;
-}
-
-// The kernel fills a buffer from its start, and no further than the program itself may write.
-Prospect rest_of_read(const SleepingThread& thread, Space& space, uint64_t address) {
-  if (address < thread.read_start || address >= thread.read_end) return {};
-  const Span rest{address, thread.read_end};
-  return {ranges_of({&rest, 1}, {space.layout().find(address), 1})};
 }
 
 }  // namespace
@@ -76,8 +73,8 @@ void Prover::prove(const pages::Fault& fault, Space& space, HostThread host, uid
     if (!plan) return done_(fault, Prospect());
   }
   const std::optional<SleepingThread> start = thread.registers.read_fully(address);
-  if (!start) return done_(fault, Prospect());
-  if (start->in_call != 0) return done_(fault, rest_of_read(*start, space, address));
+  // A system call is bound to write nothing: a read can fail, or its file shrink, at any page.
+  if (!start || start->in_call != 0) return done_(fault, Prospect());
   const bool is_stalled =
       std::ranges::any_of(jobs_, [&](const auto& job) { return job->fault.thread == fault.thread; });
   if (!plan || is_stalled || std::ranges::count(jobs_, user, &Job::user) >= kMostJobsOfAUser)

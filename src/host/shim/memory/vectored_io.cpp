@@ -102,7 +102,8 @@ size_t bytes_to_bounce(long number, long fd, std::span<const iovec> parts) {
 }
 
 // `buffer` has room for the list and for each shared part. Empty if one of those cannot be used: the kernel
-// then says exactly what becomes of the call.
+// then says exactly what becomes of the call. A read gives -EFAULT instead, and only afterwards: to try its
+// pages first would put them at risk, though it may have nothing for them.
 template <class Call>
 std::optional<long> bounce_in(std::span<char> buffer, std::span<const iovec> parts, size_t left, bool reads,
                               Call call) {
@@ -116,10 +117,7 @@ std::optional<long> bounce_in(std::span<char> buffer, std::span<const iovec> par
     if (room_for(part) > buffer.size()) return std::nullopt;  // another thread has changed the list
     copies[i].iov_base = &buffer[start_of(part) % kPageSize];
     buffer = buffer.subspan(room_for(part));
-    const uintptr_t page = start_of(part) / kPageSize * kPageSize;
-    if (reads ? marked(SYS_madvise, page, room_for(part), MADV_POPULATE_WRITE) != 0
-              : !memory.read(start_of(part), copies[i].iov_base, part.iov_len))
-      return std::nullopt;
+    if (!reads && !memory.read(start_of(part), copies[i].iov_base, part.iov_len)) return std::nullopt;
   }
 
   const long total = call(copies.data());
@@ -251,8 +249,13 @@ std::optional<long> vectored_io(const programs::SystemCall& call) {
   const size_t most = parts ? bytes_to_bounce(number, fd, *parts) : 0;
   if (most == 0) return std::nullopt;
 
-  return bounce(*parts, most, reads,
-                [&](iovec* copies) { return raw(number, fd, copies, count, offset, high, flags); });
+  long moved = 0;
+  const std::optional<long> result = bounce(*parts, most, reads, [&](iovec* copies) {
+    return moved = raw(number, fd, copies, count, offset, high, flags);
+  });
+  const bool is_taken_back =
+      result == -EFAULT && moved > 0 && (!at_position || !failed(raw(SYS_lseek, fd, -moved, SEEK_CUR)));
+  return is_taken_back ? std::nullopt : result;
 }
 
 KS_EXPORT ssize_t readv(int fd, const iovec* parts, int count) {
