@@ -72,8 +72,8 @@ BUGS = {
         "false",
     ),
     "assured-behind-another-offer": Bug(
-        "message && stands_apart(delivery) &&",
-        "message &&",
+        "delivery.message != 0 && stands_apart(delivery);",
+        "delivery.message != 0;",
     ),
     "head-goes-to-an-equal": Bug(
         "std::max<int64_t>(seen.scores[self_], 0)",

@@ -86,11 +86,11 @@ Task send_and_receive(Simulation& sim, Process& process, int32_t queue) {
   sim.require(sent.value == 0 && text_of(received) == text, "crowd: a message went astray");
 }
 
-// The queue holds 64 of these messages, and each keeps its room for three hops, or five if its sender slept.
+// The queue holds 64 of these messages, and each keeps its room for five hops, or seven if its sender slept.
 void full_queue_recovers(Simulation& sim) {
   Crowd crowd(sim);
   const auto queue = static_cast<int32_t>(crowd.call(get(sysv::Kind::Queue, IPC_PRIVATE, 0, kCreate)));
-  crowd.run(12'000, [&](Process& process) { return send_and_receive(sim, process, queue); });
+  crowd.run(7'200, [&](Process& process) { return send_and_receive(sim, process, queue); });
 }
 
 // Whichever member of its chain is slow. Once on quick machines, it stays there.

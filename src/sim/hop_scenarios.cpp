@@ -82,7 +82,7 @@ std::function<sysv::Request()> in_turn(sysv::Request first, sysv::Request second
   };
 }
 
-void master_takes_two_round_trips_a_task(Simulation& sim) {
+void master_takes_three_round_trips_a_task(Simulation& sim) {
   Course s(sim);
   Process& master = s.spawn(9);
   const int32_t requests = s.make_away_from({&master}, sysv::Kind::Queue);
@@ -93,21 +93,21 @@ void master_takes_two_round_trips_a_task(Simulation& sim) {
     workers.push_back(
         keep_calling(s.spawn(type % 10), in_turn(send(requests, type, ""), receive(replies, type))));
   s.expect_settled_hops(
-      4, [&] { s.call(master, send(replies, type_of(s.call(master, receive(requests, 0))), "")); });
+      6, [&] { s.call(master, send(replies, type_of(s.call(master, receive(requests, 0))), "")); });
   s.expect(s.chains() == chains);
 }
 
-void server_of_a_full_queue_takes_one_round_trip(Simulation& sim) {
+void server_of_a_full_queue_takes_two_round_trips(Simulation& sim) {
   Course s(sim);
   Process& server = s.spawn(9);
   const int32_t queue = s.make_away_from({&server}, sysv::Kind::Queue);
   std::vector<std::shared_ptr<void>> senders(20);
   for (int i = 0; i < 20; ++i)
     senders[i] = keep_calling(s.spawn(i % 9), [=] { return send(queue, 1, std::string(500, 'x')); });
-  s.expect_settled_hops(2, [&] { s.call(server, receive(queue, 0)); });
+  s.expect_settled_hops(4, [&] { s.call(server, receive(queue, 0)); });
 }
 
-void request_and_reply_take_six_hops(Simulation& sim) {
+void request_and_reply_take_eight_hops(Simulation& sim) {
   Course s(sim);
   Process &client = s.spawn(8), &server = s.spawn(9);
   const int32_t requests = s.make_away_from({&client, &server}, sysv::Kind::Queue);
@@ -117,7 +117,7 @@ void request_and_reply_take_six_hops(Simulation& sim) {
     s.call(client, send(requests, 1, "request"));
     s.expect(text_of(s.call(client, receive(replies, 0))) == "reply");
   };
-  s.expect_settled_hops(6, ask);
+  s.expect_settled_hops(8, ask);
 }
 
 void lone_locker_takes_two_round_trips(Simulation& sim) {
@@ -179,14 +179,16 @@ void calls_take_three_hops(Simulation& sim) {
                                             control(sysv::Kind::Queue, queue, IPC_STAT)};
   for (int round = 0; round < 3; ++round) {  // the first ones open paths
     for (size_t i = 0; i < calls.size(); ++i) {
-      const int64_t hops = s.hops_of([&] { s.call(i % 2 == 0 ? one : other, calls[i]); });
-      sim.require(round < 2 || hops == 3, "{} took {} hops", describe(calls[i]), hops);
+      int64_t value = 0;
+      const int64_t hops = s.hops_of([&] { value = s.call(i % 2 == 0 ? one : other, calls[i]).value; });
+      const bool claims = std::holds_alternative<sysv::Receive>(calls[i]) && value >= 0;
+      sim.require(round < 2 || hops == (claims ? 5 : 3), "{} took {} hops", describe(calls[i]), hops);
     }
   }
 }
 
 // Waker to head, head to sleeper, sleeper to the whole chain, and back. A lock needs no claim first, unless
-// its sleeper has been silent for long.
+// its sleeper has been silent for long. The offer of a message passes the whole chain.
 void hand_over_takes_four_hops(Simulation& sim) {
   const auto copies = static_cast<uint8_t>(sim.random().one_of({2, 3}));
   Course s(sim, 64, copies);
@@ -203,7 +205,7 @@ void hand_over_takes_four_hops(Simulation& sim) {
     }
     return counts;
   };
-  s.expect(hops(receive(queue, 0), send(queue, 1, "text"), 4).back() == 4);
+  s.expect(hops(receive(queue, 0), send(queue, 1, "text"), 4).back() == 3 + copies);
   const std::vector<int64_t> posts = hops(operate(set, op(0, -1)), operate(set, op(0, 1)), 4);
   s.expect(posts[2] == 4 && posts[3] == 4);
   const sysv::Request lock = operate(set, op(0, -1, SEM_UNDO));
@@ -298,7 +300,7 @@ void deposited_claim_outlives_its_head(Simulation& sim) {
   const auto hand_over = [&](const Action& meanwhile) {
     const Stage::Answer answer = s.begin_to_sleep(receiver, receive(queue, 0));
     const Stage::Answer sent = s.begin(other, send(queue, 1, "text"));
-    sim.run_for(5 * kHop / 2);
+    sim.run_for(7 * kHop / 2);
     meanwhile();
     s.expect(s.hops_of([&] { s.expect(text_of(s.finish(answer)) == "text"); }) < 20);
     s.finish(sent);
@@ -346,7 +348,7 @@ void later_offer_is_not_answered_early(Simulation& sim) {
   s.begin(other, send(queue, 1, "one"));
   sim.run_for(100us);
   s.begin(s.spawn(machine_of(other)), send(queue, 1, "two"));
-  sim.run_for(5 * kHop / 2);
+  sim.run_for(7 * kHop / 2);
   const Action heal = s.faults.cut({s.head()}, {s.tail()}, true);
   sim.run_for(3 * kHop);
   s.faults.crash(s.head());
@@ -361,9 +363,9 @@ void later_offer_is_not_answered_early(Simulation& sim) {
 
 std::vector<Scenario> hop_scenarios() {
   return {
-      {"master-takes-two-round-trips-a-task", master_takes_two_round_trips_a_task},
-      {"server-of-a-full-queue-takes-one-round-trip", server_of_a_full_queue_takes_one_round_trip},
-      {"request-and-reply-take-six-hops", request_and_reply_take_six_hops},
+      {"master-takes-three-round-trips-a-task", master_takes_three_round_trips_a_task},
+      {"server-of-a-full-queue-takes-two-round-trips", server_of_a_full_queue_takes_two_round_trips},
+      {"request-and-reply-take-eight-hops", request_and_reply_take_eight_hops},
       {"lone-locker-takes-two-round-trips", lone_locker_takes_two_round_trips},
       {"barrier-draws-the-head-to-its-master", barrier_draws_the_head_to_its_master},
       {"calls-take-three-hops", calls_take_three_hops},

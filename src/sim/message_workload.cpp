@@ -1,5 +1,5 @@
 // Senders and receivers share one small queue. A message whose send returned reaches exactly one receive,
-// in order. A receiver that died can have taken one message, but not one sent after it died asleep.
+// in order. A receiver that died can have taken one message, but only one whose offer reached it alive.
 
 #include <deque>
 #include <map>
@@ -20,7 +20,7 @@ class MessageWorkload final : public Workload {
   MessageWorkload(Cluster& cluster, const Tempo& tempo)
       : Workload(cluster, tempo, cluster.sim().random().between(3, 7)),
         senders_(random_.between(1, seats() - 1)),
-        longest_(random_.one_of({16, 16, 200, 3000})),
+        longest_(random_.one_of({16, 16, 200, 3000, 7000})),
         types_(random_.between(1, kTypes)) {
     sim_.every(kSettling / 4, [this] { note_sleepers(); });
   }
@@ -28,7 +28,7 @@ class MessageWorkload final : public Workload {
   Task set_up(Process& process) override {
     const sysv::Result made = co_await process.call(get(sysv::Kind::Queue, IPC_PRIVATE, 0, kCreate));
     id_ = static_cast<int32_t>(made.value);
-    const int bytes = longest_ * random_.one_of({1, 2, 5});
+    const int bytes = std::min(longest_ * random_.one_of({1, 2, 5}), static_cast<int>(Limits().msgmnb));
     const sysv::Result sized = co_await process.call(set_queue_bytes(id_, bytes));
     if (sized.value != 0) unexpected(process, "messages: IPC_SET", sized);
   }
@@ -92,8 +92,7 @@ class MessageWorkload final : public Workload {
     const Process* receiver;
     int64_t wanted;
     Instant began;
-    Instant asleep_by = kEndOfTime;  // when it was known to have reached the queue
-    Instant still_asleep{};          // the last time, after a spell of calm, at which it had not returned
+    Instant still_asleep{};  // the last time, after a spell of calm, at which it had not returned
     Instant returned = kEndOfTime;
     const Message* message = nullptr;
     bool found_none = false;
@@ -115,7 +114,6 @@ class MessageWorkload final : public Workload {
     } else {
       unexpected(process, "messages: msgsnd", result);
     }
-    on_answer(process, message.began);
   }
 
   Task receive_one(Process& process, int64_t wanted, int flags, Interruption limit) {
@@ -130,24 +128,12 @@ class MessageWorkload final : public Workload {
     } else if (!mine.found_none && result.value != -EINTR && !removed_) {
       unexpected(process, "messages: msgrcv", result);
     }
-    on_answer(process, mine.began);
   }
 
-  // A node's calls reach a queue in order, so an answer shows that its earlier receives are there.
-  void on_answer(const Process& process, Instant began) {
-    for (Receive* receive : open_) {
-      if (&receive->receiver->programs() == &process.programs() && receive->began < began) {
-        receive->asleep_by = std::min(receive->asleep_by, sim_.now());
-      }
-    }
-  }
-
-  // So does a spell of calm.
   void note_sleepers() {
     if (!cluster_.calm_for(kSettling)) return;
     for (Receive* receive : open_) {
       if (receive->began > sim_.now() - kSettling || !receive->receiver->alive()) continue;
-      receive->asleep_by = std::min(receive->asleep_by, sim_.now());
       receive->still_asleep = sim_.now();
     }
   }
@@ -212,10 +198,8 @@ class MessageWorkload final : public Workload {
   bool blame(const Message& message, std::map<const Receive*, const Message*>& blamed,
              std::set<const Receive*>& tried) const {
     for (const Receive* receive : open_) {
-      const Instant death = receive->receiver->died_at();
-      const bool died_asleep_first = receive->asleep_by <= death && death < message.began;
-      if (!selects(receive->wanted, message.type) || died_asleep_first || !tried.insert(receive).second)
-        continue;
+      const bool has_claimed = receive->receiver->last_claim() > std::max(receive->began, message.began);
+      if (!selects(receive->wanted, message.type) || !has_claimed || !tried.insert(receive).second) continue;
       if (blamed.contains(receive) && !blame(*blamed[receive], blamed, tried)) continue;
       blamed[receive] = &message;
       return true;

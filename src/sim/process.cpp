@@ -62,6 +62,9 @@ void Process::begin_call(sysv::Request request, Interruption interruption) {
   attaching_ = attach != nullptr ? std::optional(*attach) : std::nullopt;
   interrupted_ = false;
   const Time alarm = interruption.error == EINTR ? Time() : kNever;  // as from timer_create
+  if (auto* operate = std::get_if<sysv::Operate>(&request);
+      operate != nullptr && interruption.error == EAGAIN)
+    operate->timeout = std::exchange(interruption, {}).after;
   call_ = programs_.caller().call(subject_, std::move(request), *this, alarm);
   if (interruption.error == 0) return;
   step(interruption.after, [this, call = call_, error = interruption.error] {

@@ -66,6 +66,7 @@ class Process final : sysv::Waiter {
 
   bool exited() const { return exited_; }  // by reaching its end
   Instant died_at() const { return died_at_; }
+  Instant last_claim() const { return last_claim_; }  // when its node last confirmed that it waits
   void reserve_processor() { has_processor_ = true; }
   bool can_act() const;
   int32_t pid() const { return subject_.pid; }
@@ -93,7 +94,10 @@ class Process final : sysv::Waiter {
   void try_access(pages::Fault fault, Pending<char*>::Done done);
 
   void on_result(sysv::CallId call, sysv::Result result) override;
-  bool can_claim(sysv::CallId /*call*/) override { return alive(); }
+  bool can_claim(sysv::CallId /*call*/) override {
+    if (alive()) last_claim_ = sim_.now();
+    return alive();
+  }
 
   Simulation& sim_;
   Programs& programs_;
@@ -110,6 +114,7 @@ class Process final : sysv::Waiter {
   Instant last_system_call_{};
 
   sysv::CallId call_ = 0;
+  Instant last_claim_ = Instant::min();
   bool interrupted_ = false;
   std::optional<sysv::Attach> attaching_;
   Pending<sysv::Result>::Done on_return_;

@@ -19,6 +19,25 @@ void dead_receiver_swallows_nothing(Simulation& sim) {
   s.expect(text_of(s.call(live, receive(queue, 0))) == "second");
 }
 
+// One receiver sleeps before the fault, and one calls during it. Their node can still send.
+void unreachable_receivers_take_nothing(Simulation& sim) {
+  Stage s(sim);
+  Process &early = s.stranger(), &sender = s.stranger();
+  const int victim = machine_of(early);
+  const int32_t queue = s.make_queue(sender);
+  s.begin_to_sleep(early, receive(queue, 1));
+  const Action heal = sim.random().percent(50) ? s.faults.block_connections(victim, false)
+                                               : s.faults.cut(s.cluster.except({victim}), {victim}, false);
+  const std::string text(7000, 'x');
+  for (const int type : {1, 2}) s.call(sender, send(queue, type, text));
+  s.begin(s.spawn(victim), receive(queue, 2, IPC_NOWAIT));
+  sim.run_for(1s);
+  s.faults.crash(victim);
+  heal();
+  for (const int type : {1, 2})
+    s.expect(s.call(sender, receive(queue, type, IPC_NOWAIT)).value == std::ssize(text));
+}
+
 void dead_sleeper_takes_no_units(Simulation& sim) {
   Stage s(sim);
   Process &dead = s.stranger(), &live = s.stranger(), &poster = s.stranger();
@@ -154,6 +173,7 @@ void previewed_offer_dies_with_its_head(Simulation& sim) {
 std::vector<Scenario> sleeper_scenarios() {
   return {
       {"dead-receiver-swallows-nothing", dead_receiver_swallows_nothing},
+      {"unreachable-receivers-take-nothing", unreachable_receivers_take_nothing},
       {"dead-sleeper-takes-no-units", dead_sleeper_takes_no_units},
       {"suspected-sleeper-keeps-its-place", suspected_sleeper_keeps_its_place},
       {"newcomer-cannot-steal-an-offer", newcomer_cannot_steal_an_offer},

@@ -73,6 +73,11 @@ def watch(look, seconds):
         yield look()
 
 
+def state(pid):
+    with open(f"/proc/{pid}/stat") as stat:
+        return stat.read().rpartition(") ")[2][0]
+
+
 def leave_on(number):
     """A handler that never returns to the call, and runs at once, as Python's own do not."""
     libc.signal(number, libc._exit)

@@ -95,6 +95,7 @@ def test_a_sleeper_that_is_killed_from_outside_keeps_what_it_was_served(world, k
     take, give, left = taking(world, kind)
     world.victim.begin(take)
     world.settle(world.victim)
+    eventually(lambda: world.observer(f"state({world.victim.pid})") == "S")
     with world.slow(seconds=0.03):
         assert world.observer(give) == 0
         world.victim.signal(signal.SIGKILL)
@@ -105,9 +106,11 @@ def test_a_sleeper_that_is_killed_from_outside_keeps_what_it_was_served(world, k
 @on_a_cluster
 @pytest.mark.parametrize("kind", ["message", "value"])
 @pytest.mark.parametrize("asleep", [True, False], ids=["asleep", "on its way"])
-def test_an_alarmed_call_leaves_what_is_posted_later_in_a_cut(world, kind, asleep):
+@pytest.mark.parametrize("has_handler", [True, False], ids=["handled", "fatal"])
+def test_an_alarmed_call_leaves_what_is_posted_later_in_a_cut(world, kind, asleep, has_handler):
     take, give, left = taking(world, kind)
-    world.victim(f"leave_on({int(signal.SIGALRM)})")
+    if has_handler:
+        world.victim(f"leave_on({int(signal.SIGALRM)})")
     try:
         if asleep:
             world.victim.begin(take)

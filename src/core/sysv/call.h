@@ -12,6 +12,7 @@
 
 #include "base/bytes.h"
 #include "base/fields.h"
+#include "base/time.h"
 #include "model/ids.h"
 #include "sysv/files/memo.h"
 #include "sysv/files/sighting.h"
@@ -90,12 +91,13 @@ struct SemOp {
   KS_FIELDS(number, change, flags)
 };
 
-// semop and semtimedop. A time-out is Caller::interrupt with EAGAIN.
+// semop and semtimedop.
 struct Operate {
   int32_t id = 0;
   absl::InlinedVector<SemOp, 4> ops;
+  std::optional<Duration> timeout;  // see Asleep
 
-  KS_FIELDS(id, ops)
+  KS_FIELDS(id, ops, timeout)
 };
 
 struct Send {

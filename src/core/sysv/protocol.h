@@ -109,6 +109,7 @@ struct Update {
     Resume,    // for all its calls on the object
     Withdraw,  // the thread is dead or stopped
     Alive,     // answers an AskAlive
+    TimeOut,   // answers an Asleep
   };
 
   Kind kind = Kind::Set;
@@ -116,7 +117,7 @@ struct Update {
   CallId call = 0;
   Verb verb = Verb::Interrupt;
   int32_t error = 0;
-  OfferId offer;  // claimed or declined
+  OfferId offer;  // claimed or declined; for a TimeOut, its number is the sleep
 
   KS_FIELDS(kind, object, call, verb, error, offer)
 };
@@ -221,11 +222,15 @@ struct Recounted {
   KS_FIELDS(space, number)
 };
 
-// Answered with Done, which comes after every offer made so far.
+// Answered with Done, which comes after every offer made so far. Its value is 1 if `sleeper` may be shown
+// asleep.
 struct Ping {
   CallId call = 0;
+  Kind kind = Kind::Set;
+  int32_t object = 0;
+  CallId sleeper = 0;  // if a program is looking at its thread's state
 
-  KS_FIELDS(call)
+  KS_FIELDS(call, kind, object, sleeper)
 };
 
 using Command =
@@ -254,21 +259,31 @@ struct Done {
 };
 
 // A firm offer stands until its node is expelled, so a node that claims it has the result, 0, at once.
-// No Done follows. Any other offer is previewed, so that the claim overlaps its replication.
-// An assured offer ends its call with a result that nothing but a lapse can change, so its claim is
-// deposited.
+// No Done follows. Any other offer without a message is previewed, so that the claim overlaps its
+// replication. An assured offer ends its call with a result that nothing but a lapse can change, so its claim
+// is deposited.
 struct Offer {
   OfferId id;
   bool firm = false;
-  bool counted = false;  // GETNCNT or GETZCNT has shown that the thread sleeps
+  bool counted = false;  // a program has seen that the thread sleeps
   bool assured = false;
+  Bytes message;  // the data of a Receive that succeeds; its Done has none
 
-  KS_FIELDS(id, firm, counted, assured)
+  KS_FIELDS(id, firm, counted, assured, message)
 };
 
 // The sleeper may be offered a lock next. Only a node that has just answered gets a firm offer.
 struct AskAlive {
   KS_NO_FIELDS
+};
+
+// Starts a call's time-out, at whose end its node says TimeOut. That counts only if the same sleep still
+// lasts, so the call has then been blocked in its place for the whole time, however late any packet was.
+struct Asleep {
+  Ticket sleep = 0;
+  Duration length{};
+
+  KS_FIELDS(sleep, length)
 };
 
 // The call has done nothing, and is to be sent again; see Expiry.
@@ -361,7 +376,7 @@ struct Crowded {
 struct Notice {
   using Body = std::variant<Done, Offer, AskAlive, NeedPermit, Verdict, Tally, std::vector<ObjectStatus>,
                             Crowded, AskAttachers, Free, Removed, AskRecount, Sweep, Remind, Reminder,
-                            SpaceConfig, NeedMemory, MemoryLoan, Expired, LoanNotice>;
+                            SpaceConfig, NeedMemory, MemoryLoan, Expired, LoanNotice, Asleep>;
 
   CallId call = 0;
   Body body;

@@ -180,14 +180,15 @@ bool needs_live_thread(const Request& request) {
           (command == SHM_LOCK || command == SHM_UNLOCK || command == kUnlinkSemaphore));
 }
 
-// A post or a send that cannot block would have returned before any alarm.
+// A post or a send that cannot block would have returned before any alarm. A receive takes nothing
+// without a claim.
 bool expires(const Invoke& invoke) {
   if (invoke.subject.tid == 0) return false;
   const Request& request = invoke.request;
   if (const auto* operate = std::get_if<Operate>(&request))
     return std::ranges::any_of(operate->ops, [](const SemOp& op) { return op.change <= 0; });
-  if (const auto* send = std::get_if<Send>(&request)) return (send->flags & IPC_NOWAIT) == 0;
-  return std::holds_alternative<Receive>(request);
+  const auto* send = std::get_if<Send>(&request);
+  return send != nullptr && (send->flags & IPC_NOWAIT) == 0;
 }
 
 bool only_reads(const Request& request) {

@@ -112,22 +112,17 @@ bool Dispatcher::has_arrival(const Thread& thread) {
 
 bool Dispatcher::poll() {
   copier_.poll();
-  if (arrivals_.empty() && woken_.empty() && deadlines_.empty()) return false;
+  if (arrivals_.empty() && woken_.empty()) return false;
   const Time now = clock_.now();
-  bool worked = has_new_arrivals_ || !woken_.empty();
+  const bool worked = has_new_arrivals_ || !woken_.empty();
   take_arrivals(now);
   review_woken();
-  while (!deadlines_.empty() && deadlines_.begin()->first <= now) {
-    caller_.interrupt(deadlines_.extract(deadlines_.begin()).value().second, EAGAIN);
-    worked = true;
-  }
   return worked;
 }
 
 Time Dispatcher::prepare_to_sleep() {
   if (has_new_arrivals_ || !woken_.empty()) return Time::min();
-  return std::min({arrivals_.empty() && copier_.idle() ? kNever : loop_.turn_time() + kHoldStep,
-                   deadlines_.empty() ? kNever : deadlines_.begin()->first});
+  return arrivals_.empty() && copier_.idle() ? kNever : loop_.turn_time() + kHoldStep;
 }
 
 // More may arrive meanwhile. They wait for the next turn.
@@ -272,7 +267,7 @@ void Dispatcher::forward(Thread& thread, const Frame& frame) {
     return finish(thread, -EINVAL);
   }
   // The call may have lain unread for long, and what it would take may be younger than its signal.
-  if (thread.call->woken && must_yield_to_handler(thread)) return finish(thread, kHandleFirst);
+  if (thread.call->woken && must_yield_to_signal(thread)) return finish(thread, kHandleFirst);
   thread.subject.undo = thread.process.undo;
   if (frame.op == Op::Shmctl && frame.flags == SHM_LOCK) {
     thread.subject.credentials.may_lock_memory = proc::may_lock_memory(thread.process.host_pid);
@@ -283,15 +278,13 @@ void Dispatcher::forward(Thread& thread, const Frame& frame) {
     if (control->command == IPC_SET) control->input = with_machine_ids(thread.host_tid, control->input);
     call.maps_ids = control->command == IPC_STAT || sysv::stat_by_slot(*control) != sysv::StatBySlot::No;
   }
+  if (auto* operate = std::get_if<sysv::Operate>(&*request); operate != nullptr && frame.timeout >= 0)
+    operate->timeout = std::min(Duration(frame.timeout), kLongestTimeout);
   call.target = sysv::target_of(*request);
   thread.uses_objects = true;
   call.inert = !may_sleep(frame.op) && !sysv::needs_live_thread(*request);
   call.id = caller_.call(thread.subject, std::move(*request), *this, thread.stamp.alarm(call.start));
   calls_[call.id] = &thread;
-  if (frame.timeout >= 0) {
-    call.deadline = call.start + std::min(Duration(frame.timeout), kLongestTimeout);
-    deadlines_.emplace(call.deadline, call.id);
-  }
   if (call.handled) interrupt(thread, Disturbance::Handler);
 }
 
@@ -339,11 +332,14 @@ void Dispatcher::on_result(sysv::CallId call, sysv::Result result) {
   forget_call(thread);
 }
 
+void Dispatcher::on_deadline(sysv::CallId call, Time deadline) {
+  if (const auto found = calls_.find(call); found != calls_.end()) found->second->call->deadline = deadline;
+}
+
 void Dispatcher::forget_call(Thread& thread) {
   if (!thread.call) return;
   if (waits_ != nullptr && thread.uses_objects) waits_->on_wait_end(wait_of(thread, false));
   calls_.erase(thread.call->id);
-  if (thread.call->deadline != kNever) deadlines_.erase({thread.call->deadline, thread.call->id});
   thread.slot->parked.store(thread.unclaimed ? 1 : 0, std::memory_order_relaxed);
   const auto awaited = std::move(thread.call->awaited);  // may finish another thread's call
   thread.call.reset();

@@ -72,7 +72,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   void review(Thread& thread);
   void interrupt(Thread& thread, Disturbance why);
   void restart(Thread& thread);
-  bool must_yield_to_handler(Thread& thread);
+  bool must_yield_to_signal(Thread& thread);
   void end_interrupted(Thread& thread, bool has_slept);
 
   // In dispatcher_parking.cpp.
@@ -88,6 +88,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   void give_up_sleep_checks();  // in dispatcher_states.cpp
 
   void on_result(sysv::CallId call, sysv::Result result) override;
+  void on_deadline(sysv::CallId call, Time deadline) override;
   void on_call(const Ioctl& ioctl) override;
 
   void dismiss(const Key& key);
@@ -128,7 +129,6 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
 
   ThreadTable thread_table_;
   absl::flat_hash_map<sysv::CallId, Thread*> calls_;
-  absl::btree_set<std::pair<Time, sysv::CallId>> deadlines_;
   std::vector<Ioctl> arrivals_;  // not yet started, in the kernel's order
   bool has_new_arrivals_ = false;
   std::vector<pid_t> woken_;  // host tids of threads to review

@@ -98,9 +98,13 @@ void Dispatcher::end_interrupted(Thread& thread, bool has_slept) {
     if (fails) thread.unclaimed = {call.digest, {-EINTR}};
     return forget_call(thread);
   }
-  if (call.yields_to_handler) return finish(thread, kHandleFirst);
+  if (call.yields_to_signal) return finish(thread, kHandleFirst);
   if (!was_woken) return finish(thread, kResubmit);
-  if (call.handled || fails) return finish(thread, -EINTR);
+  // The kernel chose this thread for the signal, but another may have taken it while this one was held. A
+  // thaw wakes them all, and then only the first thread is known to be the kernel's choice.
+  const bool was_chosen = call.interrupted == Disturbance::Handler &&
+                          (!call.excused || thread.host_tid == thread.process.host_pid);
+  if (call.handled || fails || was_chosen) return finish(thread, -EINTR);
   restart(thread);
   forget_call(thread);
 }
@@ -113,16 +117,20 @@ bool Dispatcher::is_running(sysv::CallId call) {
 
 bool Dispatcher::can_claim(sysv::CallId call) {
   const auto found = calls_.find(call);
-  return found != calls_.end() && found->second->call->ioctl && !must_yield_to_handler(*found->second);
+  return found != calls_.end() && found->second->call->ioctl && !must_yield_to_signal(*found->second);
 }
 
-// An offer may be younger than a signal, whose handler may jump past the result. A call yields only once, or
-// a stream of signals could keep it from ever taking anything.
-bool Dispatcher::must_yield_to_handler(Thread& thread) {
-  if (!may_sleep(thread.call->op) || thread.call->handled) return false;
+// An offer may be younger than a signal that kills the thread, or whose handler may jump past the result. A
+// call yields to handlers only once, or a stream of signals could keep it from ever taking anything.
+bool Dispatcher::must_yield_to_signal(Thread& thread) {
+  Thread::Call& call = *thread.call;
+  if (!may_sleep(call.op)) return false;
   call_file_.catch_up();
-  thread.call->yields_to_handler |= thread.call->woken && disturbance_of(thread) == Disturbance::Handler;
-  return thread.call->yields_to_handler;
+  if (call.woken && !call.yields_to_signal) {
+    const Disturbance why = disturbance_of(thread);
+    call.yields_to_signal = why == Disturbance::Death || (why == Disturbance::Handler && !call.handled);
+  }
+  return call.yields_to_signal;
 }
 
 // A thread sends its interrupt only once it runs, which may be long after the signal.

@@ -38,12 +38,12 @@ void Dispatcher::check_sleep(int32_t tid, std::function<void(bool)> done) {
 
   const uint64_t check = ++last_serial_;
   sleep_checks_[check] = {clock_.now() + kLongestCheck, std::move(done)};
-  caller_.catch_up(call, [self = std::weak_ptr(self_), call, check] {
+  caller_.show_asleep(call, [self = std::weak_ptr(self_), call, check](bool asleep) {
     const auto dispatcher = self.lock();
     if (!dispatcher) return;
     if (auto open = (*dispatcher)->sleep_checks_.extract(check)) {
       const auto found = (*dispatcher)->calls_.find(call);
-      open.mapped().done(found != (*dispatcher)->calls_.end() && !found->second->call->interrupted);
+      open.mapped().done(asleep && found != (*dispatcher)->calls_.end() && !found->second->call->interrupted);
     }
   });
 }

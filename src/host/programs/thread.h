@@ -33,7 +33,7 @@ struct Thread {
     bool woken = false;                          // the ioctl has had its one interrupt
     bool excused = false;                        // the node's own freeze may have sent that
     bool is_catching_up = false;                 // with its home, before it is parked
-    bool yields_to_handler = false;              // it has refused an offer for that reason
+    bool yields_to_signal = false;               // it has refused an offer for that reason
     std::optional<Disturbance> interrupted;      // why its home was asked to end it
     std::vector<std::shared_ptr<void>> awaited;  // see Dispatcher::settle_signalled
   };

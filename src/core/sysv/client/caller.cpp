@@ -40,6 +40,7 @@ ShardId first_shard_of(const Origin& node, const Settings& settings) {
 Caller::Caller(const Settings& settings, const Origin& self, const Clock& clock, ShardPort& port,
                PageHooks& pages)
     : settings_(settings),
+      clock_(clock),
       port_(port),
       pages_(pages),
       private_homes_(port, settings.object_shards, first_shard_of(self, settings)),
@@ -58,6 +59,9 @@ CallId Caller::call(const Subject& subject, Request request, Waiter& waiter, Tim
   pending.kind = target.kind;
   pending.object = target.id;
   pending.may_sleep = may_sleep(request);
+  if (const auto* operate = std::get_if<Operate>(&request);
+      operate != nullptr && operate->timeout == Duration())
+    pending.interrupted = EAGAIN;
   pending.counts_pages = std::holds_alternative<CountResident>(request);
 
   Invoke invoke{id, subject, std::move(request), 0, std::nullopt};
@@ -133,7 +137,17 @@ bool Caller::answer_from_loan(const Invoke& invoke) {
   return id.has_value();
 }
 
+Time Caller::next_deadline() const {
+  if (!hits_.empty()) return Time::min();
+  return std::min(keys_.next_deadline(), deadlines_.empty() ? kNever : deadlines_.begin()->first);
+}
+
 void Caller::tick() {
+  while (!deadlines_.empty() && deadlines_.begin()->first <= clock_.now()) {
+    const CallId call = deadlines_.extract(deadlines_.begin()).value().second;
+    const Pending& pending = calls_.at(call);
+    update(call, pending, Update::Verb::TimeOut, {.id = {.number = pending.sleep}});
+  }
   for (const auto& [call, id] : std::exchange(hits_, {})) finish(call, {id, {}, {}});
   keys_.tick();
 }
@@ -198,11 +212,11 @@ void Caller::submit(Pending& pending, ShardId shard, const Command& command) {
   port_.submit(shard, encode_command(command));
 }
 
-void Caller::update(CallId call, const Pending& pending, Update::Verb verb) {
+void Caller::update(CallId call, const Pending& pending, Update::Verb verb, const Offer& offer) {
   Bytes command =
-      encode_command(Update{pending.kind, pending.object, call, verb, pending.interrupted, pending.offer.id});
-  verb == Update::Verb::Claim&& pending.offer.assured ? port_.deposit(*pending.shard, std::move(command))
-                                                      : port_.submit(*pending.shard, std::move(command));
+      encode_command(Update{pending.kind, pending.object, call, verb, pending.interrupted, offer.id});
+  if (verb == Update::Verb::Claim && offer.assured) return port_.deposit(*pending.shard, std::move(command));
+  port_.submit(*pending.shard, std::move(command));
 }
 
 bool Caller::has_left(CallId call) const {
@@ -217,19 +231,25 @@ void Caller::withdraw(CallId call) {
 }
 
 void Caller::catch_up(CallId call, std::function<void()> done) {
+  ping(call, false, [done = std::move(done)](bool) { done(); });
+}
+
+void Caller::ping(CallId call, bool shows, std::function<void(bool)> done) {
   const auto found = calls_.find(call);
-  if (found == calls_.end()) return done();
+  if (found == calls_.end()) return done(false);
   Pending& pending = found->second;
-  if (!pending.shard || !pending.may_sleep) return pending.followers.push_back(std::move(done));
+  const std::function<void()> at_end = [done] { done(false); };
+  if (!pending.shard || !pending.may_sleep) return pending.followers.push_back(at_end);
   const CallId id = ++last_id_;
   gatherer_.gather(
-      id, Ping{id}, {*pending.shard},
-      [this, call, offer = pending.offer.id, expiries = pending.expiries,
-       done = std::move(done)](const auto&) {
+      id, Ping{id, pending.kind, pending.object, shows ? call : 0}, {*pending.shard},
+      [this, call, shows, at_end, offer = pending.last_offer, expiries = pending.expiries,
+       done = std::move(done)](const std::vector<Notice::Body>& answers) {
         const auto open = calls_.find(call);
-        if (open == calls_.end() || open->second.offer.id != offer || open->second.expiries != expiries)
-          return catch_up(call, done);
-        open->second.claiming ? open->second.followers.push_back(done) : done();
+        if (open == calls_.end() || open->second.last_offer != offer || open->second.expiries != expiries)
+          return ping(call, shows, done);
+        const bool is_asleep = !answers.empty() && std::get<Done>(answers.front()).value != 0;
+        open->second.claiming && !is_asleep ? open->second.followers.push_back(at_end) : done(is_asleep);
       });
 }
 
@@ -251,14 +271,14 @@ void Caller::set_frozen(bool frozen) {
       port_.submit(shard_of_id(settings_, object),
                    encode_command(Update{kind, object, 0, Update::Verb::Resume}));
   }
-  for (const CallId call : std::exchange(deferred_, {})) answer_offer(call);
+  for (const CallId call : std::exchange(deferred_, {})) answer_offers(call);
 }
 
 void Caller::set_parked(CallId call, bool parked) {
   const auto found = calls_.find(call);
   if (found == calls_.end()) return;
   found->second.parked = parked;
-  if (deferred_.erase(call) != 0) answer_offer(call);
+  if (deferred_.erase(call) != 0) answer_offers(call);
 }
 
 // ---- Notices ----
@@ -289,7 +309,8 @@ void Caller::on_notice(ShardId shard, const Bytes& notice) {
   if (!calls_.contains(call)) return gatherer_.hear(shard, call, std::move(decoded->body));
   std::visit(Overloaded{
                  [&](Done& done) { on_done(call, std::move(done)); },
-                 [&](Offer& offer) { on_offer(call, offer); },
+                 [&](Offer& offer) { on_offer(call, std::move(offer)); },
+                 [&](Asleep& asleep) { on_asleep(call, asleep); },
                  [&](AskAlive&) { on_probe(call); },
                  [&](Expired& expired) { on_expired(call, expired); },
                  [&](Removed&) { finish(call, {-EIDRM, {}, {}}); },
@@ -303,7 +324,7 @@ void Caller::on_notice(ShardId shard, const Bytes& notice) {
 
 void Caller::on_done(CallId call, Done done) {
   Pending& pending = calls_.at(call);
-  if (pending.expiry && !pending.claiming && pending.interrupted == 0)
+  if (pending.expiry && !pending.claiming && pending.interrupted == 0 && done.value >= 0)
     expiry_policy_.note_answer(*pending.shard, *pending.expiry);
   if (pending.counts_pages && done.segment) {
     pending.shard.reset();
@@ -314,33 +335,50 @@ void Caller::on_done(CallId call, Done done) {
   if (pending.searched && done.value >= 0 && !done.created)
     keys_.note_miss(*pending.searched, pending.kind, static_cast<int32_t>(done.value));
   // A removal does not wait for the offer of a zero.
-  if (done.value == -EIDRM && pending.offer.firm && !pending.withdrawn && deferred_.contains(call))
+  if (done.value == -EIDRM && !pending.withdrawn && std::ranges::any_of(pending.offers, &Offer::firm))
     done.value = 0;
   // On Linux a stopped thread is not asleep, so it does not see the removal until it calls again.
   if (done.value == -EIDRM && !frozen_ && !pending.waiter->is_running(call)) done.value = -kNeverSlept;
+  if (done.value >= 0 && !pending.message.empty()) done.data = std::move(pending.message);
   Result result{done.value, std::move(done.data), done.segment.value_or(SegmentInfo{})};
   result.created = done.created;
   finish(call, std::move(result));
 }
 
-void Caller::on_offer(CallId call, const Offer& offer) {
+void Caller::on_asleep(CallId call, const Asleep& asleep) {
   Pending& pending = calls_.at(call);
-  if (pending.withdrawn || pending.offer.id == offer.id) return;
-  pending.offer = offer;
-  answer_offer(call);
+  deadlines_.erase({pending.deadline, call});
+  pending.sleep = asleep.sleep;
+  pending.deadline = clock_.now() + asleep.length;
+  deadlines_.emplace(pending.deadline, call);
+  pending.waiter->on_deadline(call, pending.deadline);
 }
 
-void Caller::answer_offer(CallId call) {
+void Caller::on_offer(CallId call, Offer offer) {
+  Pending& pending = calls_.at(call);
+  if (!pending.shard || std::exchange(pending.last_offer, offer.id) == offer.id) return;
+  if (!offer.message.empty()) pending.message = std::exchange(offer.message, {});
+  answer(call, offer);
+}
+
+void Caller::answer_offers(CallId call) {
+  const auto found = calls_.find(call);
+  if (found == calls_.end()) return;
+  for (const Offer& offer : std::exchange(found->second.offers, {})) answer(call, offer);
+}
+
+void Caller::answer(CallId call, const Offer& offer) {
   const auto found = calls_.find(call);
   if (found == calls_.end() || found->second.withdrawn) return;
-  const Pending& pending = found->second;
-  if (frozen_ && !pending.offer.counted) {
+  Pending& pending = found->second;
+  if (frozen_ && !offer.counted) {
     declined_.emplace(pending.kind, pending.object);
-    update(call, pending, Update::Verb::Decline);
+    update(call, pending, Update::Verb::Decline, offer);
   } else if (frozen_ || pending.parked) {
     deferred_.insert(call);
+    pending.offers.push_back(offer);
   } else {
-    claim(call);
+    claim(call, offer);
   }
 }
 
@@ -366,13 +404,13 @@ void Caller::check_after_wait(const Invoke& invoke) {
     withdraw(invoke.id);
 }
 
-void Caller::claim(CallId call) {
+void Caller::claim(CallId call, const Offer& offer) {
   if (!calls_.at(call).waiter->can_claim(call)) return withdraw(call);
-  update(call, calls_.at(call), Update::Verb::Claim);
+  update(call, calls_.at(call), Update::Verb::Claim, offer);
   Pending& pending = calls_.at(call);
   pending.claiming = true;
   if (pending.thread) pages_.wake(*pending.thread);
-  if (calls_.at(call).offer.firm) finish(call, {});
+  if (offer.firm) finish(call, {});
 }
 
 void Caller::on_question(ShardId shard, const AskRecount& question) {
@@ -408,6 +446,7 @@ std::vector<CallId> Caller::calls_where(const std::function<bool(const Pending&)
 void Caller::finish(CallId call, Result result) {
   const Pending pending = std::move(calls_.extract(call).mapped());
   deferred_.erase(call);
+  deadlines_.erase({pending.deadline, call});
   GetCoalescer::Arrival arrival = get_coalescer_.arrive(call);
   if (arrival.next) {
     check_after_wait(*arrival.next);

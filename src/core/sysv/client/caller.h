@@ -37,6 +37,9 @@ class Waiter {
 
   // The same for a result that takes nothing, and so need not give way to a signal's handler.
   virtual bool is_running(CallId call) { return can_claim(call); }
+
+  // The call has gone to sleep, and its time-out ends then.
+  virtual void on_deadline(CallId /*call*/, Time /*deadline*/) {}
 };
 
 // Has every change to a key space's mappings reported that anyone could have seen, and then calls `done`.
@@ -77,7 +80,7 @@ class Caller final : public ShardClient {
   CallId call(const Subject& subject, Request request, Waiter& waiter, Time alarm = kNever);
 
   // Asks the home to end the call with -error if it is asleep, or would go to sleep. The home decides: the
-  // result may still be the call's own. For signals, time-outs and dead threads. Ignored once it has ended.
+  // result may still be the call's own. For signals and dead threads. Ignored once it has ended.
   void interrupt(CallId call, int error);
 
   // False while the call waits on this node, for a save or for an end. It has not begun to sleep then.
@@ -90,6 +93,9 @@ class Caller final : public ShardClient {
   // Calls `done` once the call has taken all that its home has offered so far, or has ended. In a rare race
   // that is never, so set a limit.
   void catch_up(CallId call, std::function<void()> done);
+
+  // The same, and tells whether it sleeps at its home. If so, whatever wakes it will wait for its claim.
+  void show_asleep(CallId call, std::function<void(bool asleep)> done) { ping(call, true, std::move(done)); }
 
   // Nobody knows yet whether a parked call's thread will come back to it. The call keeps its place, and its
   // offer waits until it is unparked or withdrawn. Unparking may end it.
@@ -125,7 +131,7 @@ class Caller final : public ShardClient {
   // Call at intervals. An end holds up bystanders for at most two; see also Gatherer::age.
   void age();
 
-  Time next_deadline() const { return hits_.empty() ? keys_.next_deadline() : Time::min(); }
+  Time next_deadline() const;
   void tick();
   KeyBorrower& keys() { return keys_; }
 
@@ -183,7 +189,13 @@ class Caller final : public ShardClient {
     int32_t object = 0;
     std::optional<ShardId> shard;  // the one that owes it a notice
     int interrupted = 0;
-    Offer offer;  // the last
+    OfferId last_offer;
+    // Those that are deferred. Previews come in any order, and even from a replaced head, so only the home
+    // can tell which one is open. Each gets an answer.
+    std::vector<Offer> offers;
+    Bytes message;  // of the last offer that had one; those come in order
+    Time deadline = kNever;
+    Ticket sleep = 0;  // that times out then
     bool probed = false;
     bool parked = false;
     Time alarm = kNever;
@@ -216,18 +228,21 @@ class Caller final : public ShardClient {
   void send_home(Invoke invoke);
   ShardId home_of(const Invoke& invoke);
   void submit(Pending& pending, ShardId shard, const Command& command);
-  void update(CallId call, const Pending& pending, Update::Verb verb);
+  void update(CallId call, const Pending& pending, Update::Verb verb, const Offer& offer = {});
+  void ping(CallId call, bool shows, std::function<void(bool asleep)> done);
   std::vector<CallId> calls_where(const std::function<bool(const Pending&)>& wanted) const;
   void finish(CallId call, Result result);
   void on_saved(SaveQueue::Place place);
 
   void on_done(CallId call, Done done);
-  void on_offer(CallId call, const Offer& offer);
+  void on_offer(CallId call, Offer offer);
+  void on_asleep(CallId call, const Asleep& asleep);
   void on_probe(CallId call);
   void on_expired(CallId call, const Expired& expired);
   void check_after_wait(const Invoke& invoke);
-  void answer_offer(CallId call);
-  void claim(CallId call);
+  void answer_offers(CallId call);
+  void answer(CallId call, const Offer& offer);
+  void claim(CallId call, const Offer& offer);
   void on_question(ShardId shard, const AskRecount& question);
   void on_permit_needed(CallId call, NeedPermit need);
   void on_verdict(CallId call, const Verdict& verdict);
@@ -244,6 +259,7 @@ class Caller final : public ShardClient {
   std::function<void()> while_alive(std::function<void()> action) const;
 
   Settings settings_;
+  const Clock& clock_;
   ShardPort& port_;
   PageHooks& pages_;
   Recounter recounter_;
@@ -260,6 +276,7 @@ class Caller final : public ShardClient {
   GetCoalescer get_coalescer_;
   absl::btree_set<std::pair<Kind, int32_t>> declined_;  // objects
   absl::btree_set<CallId> deferred_;                    // their offers wait for a thaw or an unparking
+  absl::btree_set<std::pair<Time, CallId>> deadlines_;
   EndBarrier ends_;
   absl::flat_hash_map<CallId, std::function<void()>> unseen_ends_;
   UndoQueue undo_queue_;

@@ -33,9 +33,10 @@ Expiry ExpiryPolicy::next(ShardId home, const Expiry& last, const Expired& expir
   return {now + lead, cut_short(std::min(kSlack * last.life, kLongestLife), alarm, round_trip)};
 }
 
+// A call counts for no more than its own life, so any number that are held up together count as one.
 void ExpiryPolicy::note_answer(ShardId home, const Expiry& expiry) {
-  const Duration taken = std::clamp<Duration>(clock_.wall() + homes_[home].lead - expiry.sent, 1us,
-                                              std::max(expiry.life, usual_life(home)));
+  const Duration taken =
+      std::clamp<Duration>(clock_.wall() + homes_[home].lead - expiry.sent, 1us, expiry.life);
   homes_[home].last_call = taken;
   usual_call_ += (taken > usual_call_ ? usual_call_ : -usual_call_) / 8;
   usual_call_ = usual_call_ == Duration() ? taken : std::min(usual_call_, 2 * kSlack * taken);

@@ -61,8 +61,15 @@ class ObjectTable {
     apply(*entry, from, update, context);
   }
 
-  // Confirmed at once, even if a set must put it off: no later call can pass it there. But while an
-  // expulsion still could, the end must stay unseen.
+  bool show_asleep(const Origin& from, const Ping& ping, const StepContext& context) {
+    if constexpr (!kIsSegment) {
+      if (Object* object = find_object(ping.object)) return object->show_asleep(from, ping.sleeper, context);
+    }
+    return false;
+  }
+
+  // Confirmed at once, even if a set must put it off: no later call can pass it there. But the end must stay
+  // unseen while an expulsion still could, or while it may yet serve a counted sleeper.
   void undo(const Origin& from, const EndUndo& end, const StepContext& context) {
     const Undo undo{from, end.list, end.pid, end.deferred};
     for_each([&](Entry& entry) {
@@ -323,9 +330,11 @@ class ObjectTable {
   void confirm_end(const Undo& undo, CallId end, const StepContext& context) {
     for (auto& [id, entry] : entries_) {
       for (Undo& waiting : entry.undos()) {
-        if (waiting.yields && waiting.owed == 0 && waiting.origin == undo.origin &&
+        const bool may_serve = !entry.removed && !waiting.deferred && entry.object.has_counted_sleepers() &&
+                               entry.object.has_list(waiting);
+        if ((waiting.yields || may_serve) && waiting.owed == 0 && waiting.origin == undo.origin &&
             waiting.list == undo.list) {
-          KS_PROBE("sysv: an end waits for a suspected holder");
+          KS_PROBE("sysv: an end waits for its undo");
           waiting.owed = end;
           return;
         }
@@ -417,6 +426,7 @@ class ObjectTable {
       }
       pay(entry, context);
     }
+    if constexpr (Object::kKind == Kind::Queue) object.answer_senders(entry.removed, context);
     if constexpr (kIsSegment) entry.removed = object.abandoned();
     entry.charge(context);
     if (!entry.removed) return;

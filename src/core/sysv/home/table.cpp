@@ -163,7 +163,10 @@ class Table final : public Machine {
   }
 
   void handle(const Origin& from, const Ping& ping, const StepContext& context) {
-    context.tell(from, ping.call, Done{});
+    bool is_asleep = false;
+    with_object_table(ping.kind,
+                      [&](auto& object_table) { is_asleep = object_table.show_asleep(from, ping, context); });
+    context.tell(from, ping.call, Done{is_asleep ? 1 : 0});
   }
 
   // A reminder and the end of a restore change objects without a recall, so nothing is lent before them.

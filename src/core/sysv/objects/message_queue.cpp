@@ -9,9 +9,6 @@
 namespace keyspan::sysv {
 namespace {
 
-// An assured message crosses the network twice.
-constexpr size_t kLargestAssured = 1024;
-
 constexpr uint64_t kSleepersShare = 4;  // one part in this many of the room
 
 const Send& send_of(const Call& call) { return std::get<Send>(call.request); }
@@ -26,6 +23,10 @@ int impatience(const Call& call) {
 
 bool too_big(const Bytes& text, const Receive& receive) {
   return std::cmp_greater(text.size(), receive.capacity) && (receive.flags & MSG_NOERROR) == 0;
+}
+
+int64_t size_received(const Bytes& text, const Receive& receive) {
+  return std::min(static_cast<int64_t>(text.size()), receive.capacity);
 }
 
 int64_t highest_type(const Receive& receive) {
@@ -51,9 +52,7 @@ bool MessageQueue::commutes(const Call& call) const {
   return fits(after) || !fits(after - offered_);
 }
 
-bool MessageQueue::would_succeed(const Call& call) const {
-  return is_send(call) ? fits(held_ + load_of(call)) : free_.select(receive_of(call)).has_value();
-}
+bool MessageQueue::would_succeed(const Call& send) const { return fits(held_ + load_of(send)); }
 
 void MessageQueue::run(Call call, const StepContext& context) {
   if (std::holds_alternative<Control>(call.request)) return context.reply(call, -EINVAL);
@@ -112,8 +111,13 @@ int64_t MessageQueue::footprint() const {
   return static_cast<int64_t>(held_.bytes + held_.messages * kBytesPerMessage);
 }
 
+// On Linux, a message that is sent to a sleeper is never in the queue.
 QueueStatus MessageQueue::totals() const {
-  const Load load = held_ - offered_;
+  Load load = held_;
+  for (const Delivery& delivery : deliveries_) {
+    if (delivery.error == 0 && delivery.is_handed_over())
+      load = load - Load::of(messages_.at(delivery.message).text);
+  }
   return {load.bytes, load.messages, capacity_, sent_.pid, received_.pid, sent_.time, received_.time};
 }
 
@@ -136,7 +140,7 @@ void MessageQueue::send(Call call, const StepContext& context) {
   const int error = impatience(call);
   if (fits(held_ + load_of(call) + (error == 0 ? reserved_ : Load()))) {
     store(call, context);
-    return context.reply(call, 0);
+    return answer(call, 0, {}, context);
   }
   if (error != 0) return context.reply(call, -int64_t{error});
   line_up_sender(add_sleeper(std::move(call), context));
@@ -145,22 +149,18 @@ void MessageQueue::send(Call call, const StepContext& context) {
 void MessageQueue::receive(Call call, const StepContext& context) {
   const Receive& receive = receive_of(call);
   if (!in_doubt_.select(receive)) {
-    if (const std::optional<Ticket> message = free_.select(receive)) {
-      const Message& found = messages_.at(*message);
-      if (too_big(found.text, receive)) return context.reply(call, -E2BIG);
-      free_.erase(found.type, *message);
-      auto [size, data] = take(*message, receive, {call.subject.pid, context.now(), next_ticket()});
-      return context.reply(call, size, std::move(data));
-    }
-    if ((receive.flags & IPC_NOWAIT) != 0) return context.reply(call, -ENOMSG);
+    const std::optional<Ticket> message = free_.select(receive);
+    if (message && too_big(messages_.at(*message).text, receive)) return context.reply(call, -E2BIG);
+    if (!message && (receive.flags & IPC_NOWAIT) != 0) return context.reply(call, -ENOMSG);
   }
-  // An open offer may yet lapse and leave it an older message, so it commits behind that one.
+  // An error takes nothing, so the call is its claim. It only waits for the offers whose lapse could change
+  // it.
   const Ticket receiver = add_sleeper(std::move(call), context);
   sleeper(receiver).stage = Stage::Claimed;
   sleeper(receiver).offer.id.number = receiver;
   match(receiver, context);
   if (sleeper(receiver).stage == Stage::Claimed) return on_claim(receiver, context);
-  end_if_interrupted(receiver, context);
+  sleep_or_end(receiver, context);
 }
 
 void MessageQueue::copy(const Call& call, const StepContext& context) const {
@@ -188,15 +188,12 @@ void MessageQueue::store(const Call& call, const StepContext& context) {
     messages_.at(message).text = Bytes(std::string(send.text));
 }
 
-// Removes a message that is in no index, and gives msgrcv's result.
-std::pair<int64_t, Bytes> MessageQueue::take(Ticket message, const Receive& receive, const LastUse& stamp) {
+// Requires that it is in no index.
+void MessageQueue::remove(Ticket message, const LastUse& stamp) {
   Message taken = std::move(messages_.extract(message).mapped());
   for (auto& [id, copy] : copies_) copy.on_received(message, taken);
   held_ = held_ - Load::of(taken.text);
   if (stamp.order > received_.order) received_ = stamp;
-  const int64_t size = std::min(static_cast<int64_t>(taken.text.size()), receive.capacity);
-  taken.text.RemoveSuffix(taken.text.size() - size);
-  return {size, with_type(taken.type, std::move(taken.text))};
 }
 
 // ---- Receivers ----
@@ -251,11 +248,11 @@ void MessageQueue::serve(Candidates& candidates, const StepContext& context) {
   commit(context);
 }
 
-// Finds a receiver what it would have got had it been served on time. One whose offer was cancelled
-// keeps its claim if there is something else for it that is older than the offer.
+// Finds a receiver what it would have got had it been served on time.
 void MessageQueue::match(Ticket receiver, const StepContext& context) {
   Sleeper& waiting = sleeper(receiver);
-  if (!waiting.has_offer() && !available(waiting, context)) return;
+  if (waiting.has_offer() && context.suspects.contains(waiting.call.from)) waiting.stage = Stage::Asleep;
+  if (!waiting.has_offer() && !available(waiting, context)) return line_up_receiver(receiver);
   const Receive& receive = receive_of(waiting.call);
   const std::optional<Ticket> message = free_.select(receive, std::max(receiver, last_return_));
   if (message || (receive.flags & IPC_NOWAIT) != 0) {
@@ -282,13 +279,28 @@ bool MessageQueue::deliver(Ticket receiver, std::optional<Ticket> message, const
     }
   }
   step_out(receiver);
-  const bool assured = message && stands_apart(delivery) &&
-                       messages_.at(*message).text.size() <= kLargestAssured &&
-                       !KS_BAD_LUCK_IN(context.step, "sysv: a small message counts as large");
-  if (!waiting.has_offer() || delivery.message > waiting.offer.id.number)
-    make_offer(waiting, assured ? Firmness::Assured : Firmness::Open, context);
+  offer(delivery, context);
   deliveries_.push_back(delivery);
   return delivery.error == 0;
+}
+
+// The receiver's last offer, and so its claim, stands if all that it promised is still true.
+void MessageQueue::offer(const Delivery& delivery, const StepContext& context) {
+  Sleeper& waiting = sleeper(delivery.receiver);
+  const bool is_certain = delivery.message != 0 && stands_apart(delivery);
+  const bool is_same = delivery.message == waiting.message;
+  const bool had_failed = delivery.error != 0 && delivery.message < waiting.offer.id.number;
+  if (waiting.has_offer() && (waiting.offer.assured ? is_same && is_certain : is_same || had_failed)) return;
+
+  Bytes data;
+  if (delivery.error == 0) {
+    const auto& [type, text] = messages_.at(delivery.message);
+    data = with_type(type, text.Subcord(0, size_received(text, receive_of(waiting.call))));
+  }
+  const bool assured =
+      is_certain && !KS_BAD_LUCK_IN(context.step, "sysv: a message's claim takes the long way");
+  waiting.message = delivery.message;
+  make_offer(waiting, assured ? Firmness::Assured : Firmness::Open, context, std::move(data));
 }
 
 void MessageQueue::close(const Delivery& delivery) {
@@ -302,10 +314,10 @@ void MessageQueue::commit(const std::deque<Delivery>::const_iterator& claimed, c
   close(delivery);
   if (delivery.error != 0) return finish(delivery.receiver, -delivery.error, {}, context);
   const Call& call = sleeper(delivery.receiver).call;
-  const bool handed_over = delivery.receiver < delivery.message;  // then Linux records the thread's id
-  const LastUse stamp{handed_over ? call.subject.tid : call.subject.pid, context.now(), delivery.number};
-  auto [size, data] = take(delivery.message, receive_of(call), stamp);
-  finish(delivery.receiver, size, std::move(data), context);
+  const int32_t pid = delivery.is_handed_over() ? call.subject.tid : call.subject.pid;  // as on Linux
+  const int64_t size = size_received(messages_.at(delivery.message).text, receive_of(call));
+  remove(delivery.message, {pid, context.now(), delivery.number});
+  finish(delivery.receiver, size, {}, context);
 }
 
 void MessageQueue::commit(const StepContext& context) {
@@ -365,7 +377,27 @@ void MessageQueue::send_again(Ticket sender, const StepContext& context) {
   woken.stage = Stage::Asleep;
   step_out_sender(sender);
   line_up_sender(sender);
-  end_if_interrupted(sender, context);
+  sleep_or_end(sender, context);
+}
+
+bool MessageQueue::awaits_seen_receiver(Ticket message) const {
+  return std::ranges::any_of(deliveries_, [&](const Delivery& delivery) {
+    return delivery.message == message && sleepers().at(delivery.receiver).seen;
+  });
+}
+
+void MessageQueue::answer(const Call& call, int64_t value, Bytes, const StepContext& context) {
+  if (!is_send(call) || value != 0 || !awaits_seen_receiver(sent_.order)) return context.reply(call, value);
+  owed_[sent_.order] = {call.from, call.id};
+}
+
+void MessageQueue::answer_senders(bool is_removed, const StepContext& context) {
+  absl::erase_if(owed_, [&](const auto& owed) {
+    const auto& [message, send] = owed;
+    if (!is_removed && awaits_seen_receiver(message)) return false;
+    context.tell(send.first, send.second, Done{});
+    return true;
+  });
 }
 
 // ---- Offers ----
@@ -417,7 +449,7 @@ void MessageQueue::on_lapse(const StepContext& context) {
 
   for (const int64_t type : types) nominate(type, candidates, context);
   serve(candidates, context);
-  for (Ticket ticket : cancelled) end_if_interrupted(ticket, context);
+  for (Ticket ticket : cancelled) sleep_or_end(ticket, context);
 }
 
 // Calls have seen the messages that passed a receiver by, so it must seem to have called only now.

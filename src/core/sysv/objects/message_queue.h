@@ -24,8 +24,10 @@ struct Load {
 
 // A message queue and its sleepers.
 //
-// A message for a sleeper is first offered. It keeps its place and its room until the claim commits. Offers
-// to receivers that compete commit in order, and a lapse cancels the later ones.
+// A message leaves only by a claim, even if its receiver did not have to wait. The offer carries the text, so
+// the claim shows that the receiver's node has it, and that the thread still wants it. An offer's id never
+// names another message. Until the claim commits, the message keeps its place and its room. Offers to
+// receivers that compete commit in order, and a lapse cancels the later ones.
 //
 // Blocked senders are offered room, oldest first. That room lies idle for a round trip, so they get at most a
 // quarter of the queue at a time. New senders pass them into the rest, as on Linux.
@@ -57,12 +59,16 @@ class MessageQueue final : public WaitingRoom {
   // Whether the call may run though offers are open.
   bool commutes(const Call& call) const;
 
-  bool would_succeed(const Call& call) const;  // a send or a receive
+  bool would_succeed(const Call& send) const;
 
   void run(Call call, const StepContext& context);
 
   // Offers the room that there is.
   void wake_senders(const StepContext& context);
+
+  // Answers those whose messages no longer await the claim of a receiver that was seen asleep. So whoever
+  // signals that receiver once the send has returned is too late, as on Linux.
+  void answer_senders(bool is_removed, const StepContext& context);
 
   void describe(msqid_ds& out) const;
   int reconfigure(const msqid_ds& wanted, const Credentials& who, const StepContext& context);
@@ -74,7 +80,7 @@ class MessageQueue final : public WaitingRoom {
 
   KS_FIELDS(static_cast<WaitingRoom&>(*this), header, capacity_, messages_.contents(), held_, offered_,
             reserved_, free_, in_doubt_, deliveries_, receivers_, reaches_, senders_, sender_sizes_, woken_,
-            last_return_, sent_, received_, copies_)
+            owed_, last_return_, sent_, received_, copies_)
 
  private:
   struct Message {
@@ -92,6 +98,7 @@ class MessageQueue final : public WaitingRoom {
     int64_t type = 0;
     int32_t error = 0;
 
+    bool is_handed_over() const { return receiver < message; }
     KS_FIELDS(number, receiver, message, type, error)
   };
 
@@ -111,7 +118,10 @@ class MessageQueue final : public WaitingRoom {
   void on_claim(Ticket ticket, const StepContext& context) override;
   void on_lapse(const StepContext& context) override;
   void on_return(const StepContext& context) override;
+  void on_seen(Sleeper& sleeper) override { sleeper.seen = true; }
   void on_leave(Ticket ticket) override;
+  void answer(const Call& call, int64_t value, Bytes data, const StepContext& context) override;
+  bool awaits_seen_receiver(Ticket message) const;
 
   bool fits(const Load& load) const { return load.messages <= capacity_ && load.bytes <= capacity_; }
 
@@ -119,7 +129,7 @@ class MessageQueue final : public WaitingRoom {
   void receive(Call call, const StepContext& context);
   void copy(const Call& call, const StepContext& context) const;
   void store(const Call& call, const StepContext& context);
-  std::pair<int64_t, Bytes> take(Ticket message, const Receive& receive, const LastUse& stamp);
+  void remove(Ticket message, const LastUse& stamp);
 
   void line_up_sender(Ticket sender);
   void step_out_sender(Ticket sender);
@@ -134,6 +144,7 @@ class MessageQueue final : public WaitingRoom {
   void serve(Candidates& candidates, const StepContext& context);
   void match(Ticket receiver, const StepContext& context);
   bool deliver(Ticket receiver, std::optional<Ticket> message, const StepContext& context);
+  void offer(const Delivery& delivery, const StepContext& context);
   bool stands_apart(const Delivery& delivery) const;
   void close(const Delivery& delivery);
   void commit(const std::deque<Delivery>::const_iterator& claimed, const StepContext& context);
@@ -151,8 +162,9 @@ class MessageQueue final : public WaitingRoom {
   absl::btree_set<std::pair<int64_t, Ticket>> reaches_;    // those under 0, by the highest type they may take
   absl::btree_set<Ticket> senders_;                        // with no offer
   absl::btree_set<std::pair<uint64_t, Ticket>> sender_sizes_;
-  absl::btree_set<Ticket> woken_;  // senders with one
-  Ticket last_return_ = 0;         // no receiver chooses as if it had come earlier
+  absl::btree_set<Ticket> woken_;                            // senders with one
+  absl::btree_map<Ticket, std::pair<Origin, CallId>> owed_;  // sends, by message; see answer_senders
+  Ticket last_return_ = 0;                                   // no receiver chooses as if it had come earlier
   LastUse sent_;
   LastUse received_;
   std::map<SnapshotId, QueueCopy<Message>> copies_;

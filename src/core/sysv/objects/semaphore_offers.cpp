@@ -209,7 +209,7 @@ void SemaphoreSet::close_zero_offer(Ticket ticket, const StepContext& context) {
   KS_PROBE("sysv: the offer of a zero lapses");
   for (const SemOp& op : ops_of(call)) semaphores_.cancel_signature(op.number, offered.offer.id.number);
   step_in(ticket);
-  end_if_interrupted(ticket, context);
+  sleep_or_end(ticket, context);
 }
 
 bool SemaphoreSet::has_only_lone_takes(uint16_t number) const {
@@ -348,7 +348,7 @@ void SemaphoreSet::decide_again(SemaphoreGroups::Id group, size_t kept, const St
   }
   window_ = kWindow;
   close_if_settled(group, context);
-  for (Ticket ticket : cancelled) end_if_interrupted(ticket, context);
+  for (Ticket ticket : cancelled) sleep_or_end(ticket, context);
 }
 
 }  // namespace keyspan::sysv

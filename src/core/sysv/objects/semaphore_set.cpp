@@ -131,7 +131,7 @@ void SemaphoreSet::operate(Call call, const StepContext& context) {
     join_convoy(ticket);
     line_up(ticket, *attempt.blocked_at);
     note_arrival(ticket, context);
-    return end_if_interrupted(ticket, context);
+    return sleep_or_end(ticket, context);
   }
 
   record(call, context);
@@ -192,10 +192,11 @@ int64_t SemaphoreSet::count_sleepers(uint16_t number, bool for_zero, const StepC
     const SemOp& op = ops_of(blocked.call)[blocked_at];
     if (op.number != number || (op.change == 0) != for_zero) continue;
     ++count;
-    if (!std::exchange(sleeper(ticket).counted, true)) ++counted_;
+    on_seen(sleeper(ticket));
     if (!passed_over) continue;
     sleeper(ticket).stage = Stage::Asleep;
     line_up(ticket, blocked_at);
+    sleep_or_end(ticket, context);
   }
   return count;
 }
@@ -367,6 +368,7 @@ void SemaphoreSet::try_line(Line line, const StepContext& context) {
 bool SemaphoreSet::try_sleeper(Ticket ticket, const StepContext& context) {
   Sleeper& tried = sleeper(ticket);
   if (!available(tried, context)) {
+    tried.sleep = 0;
     leave_convoy(ticket);
     return false;
   }
@@ -390,6 +392,10 @@ void SemaphoreSet::on_return(const StepContext& context) {
   named.reserve(stakes_.size());
   for (const auto& [number, stake] : stakes_) named.push_back(number);
   wake_after(named, context);
+}
+
+void SemaphoreSet::on_seen(Sleeper& sleeper) {
+  if (!std::exchange(sleeper.counted, true)) ++counted_;
 }
 
 void SemaphoreSet::on_leave(Ticket ticket) {

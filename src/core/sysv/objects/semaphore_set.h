@@ -68,6 +68,7 @@ class SemaphoreSet final : public WaitingRoom {
   // A semop, or a semctl that only sets have.
   void run(Call call, const StepContext& context);
 
+  bool has_counted_sleepers() const { return counted_ > 0; }
   bool awaits_counted_sleeper() const;
   void owe(const Owed& owed) { owed_.push_back(owed); }
   std::vector<Owed> take_due();
@@ -142,6 +143,7 @@ class SemaphoreSet final : public WaitingRoom {
   void on_claim(Ticket ticket, const StepContext& context) override;
   void on_lapse(const StepContext& context) override;
   void on_return(const StepContext& context) override;
+  void on_seen(Sleeper& sleeper) override;
   void on_leave(Ticket ticket) override;
   void answer(const Call& call, int64_t value, Bytes data, const StepContext& context) override;
 

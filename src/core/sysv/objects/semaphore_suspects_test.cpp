@@ -83,15 +83,15 @@ TEST_F(Suspects, ACrashedHoldersUndoGoesBeforeThatOfALaterExitThatIsNotHeld) {
 }
 
 TEST_F(Suspects, AnEndBehindAnOfferGoesBeforeThatOfAMachineThatCrashedLater) {
-  const Thread& giver = semop(3, +1);
+  semop(3, +1);
   Thread& taker = semop(2, -1);
-  semop(3, -1);
+  const Thread& offered = semop(3, -1);
   c.node(3).silent = true;
   semop(0, +1, 0);
   EXPECT_TRUE(kill(taker));
   crash(3);
   declare(3, Standing::Expelled);
-  EXPECT_EQ(semctl(GETPID).value(), giver.subject.pid);
+  EXPECT_EQ(semctl(GETPID).value(), offered.subject.pid);
 }
 
 // If the giver's undo went first, it would be clamped away.

@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "base/probe.h"
+#include "sysv/rules.h"
 
 namespace keyspan::sysv {
 
@@ -18,7 +19,7 @@ void WaitingRoom::update(const Origin& from, const Update& update, const StepCon
     case Update::Verb::Interrupt:
       if (asked.call.interrupted == 0) asked.call.interrupted = update.error;
       if (asked.has_offer()) KS_PROBE("sysv: an interrupt crosses an offer");
-      return end_if_interrupted(ticket, context);
+      return sleep_or_end(ticket, context);
     case Update::Verb::Claim:
       if (!current) {
         KS_PROBE("sysv: a claim comes too late");
@@ -36,12 +37,49 @@ void WaitingRoom::update(const Origin& from, const Update& update, const StepCon
       KS_PROBE("sysv: a dead or stopped sleeper is withdrawn");
       asked.call.interrupted = is_blocked_in_semop(asked, context) ? EINTR : kNeverSlept;
       if (set_back(asked, Stage::Gone)) return on_lapse(context);
-      return end_if_interrupted(ticket, context);
+      return sleep_or_end(ticket, context);
     case Update::Verb::Alive:
       asked.alive_at = context.step.moment;
       return;
+    case Update::Verb::TimeOut:
+      if (asked.sleep != 0 && asked.sleep == update.offer.number) time_out(ticket, context);
+      return;
     case Update::Verb::Resume:
       return;
+  }
+}
+
+// Nobody can post during a failover, so the sleeper gets that time again.
+void WaitingRoom::time_out(Ticket ticket, const StepContext& context) {
+  constexpr Duration kFailover = 1s;
+  Sleeper& late = sleeper(ticket);
+  if (const Epoch epoch = context.step.moment.epoch; std::exchange(late.sleep_epoch, epoch) != epoch)
+    return context.tell(
+        late.call.from, late.call.id,
+        Asleep{late.sleep, std::min(*std::get<Operate>(late.call.request).timeout, kFailover)});
+  if (late.call.interrupted == 0) late.call.interrupted = EAGAIN;
+  sleep_or_end(ticket, context);
+}
+
+bool WaitingRoom::show_asleep(const Origin& from, CallId call, const StepContext& context) {
+  const auto found = tickets_.find({from, call});
+  if (found == tickets_.end() || !available(sleeper(found->second), context)) return false;
+  on_seen(sleeper(found->second));
+  return true;
+}
+
+// Their calls may have returned, so they have happened. The node's undo follows. A wait for zero changes no
+// value, and is offered without word from its node, so it lapses.
+void WaitingRoom::take_firm_offers(const Origin& origin, const StepContext& context) {
+  std::vector<Ticket> offered = tickets_of(origin);
+  std::erase_if(offered, [&](Ticket ticket) {
+    const Sleeper& gone = sleeper(ticket);
+    return gone.stage != Stage::Offered || !gone.offer.firm || !releases(gone.call.request);
+  });
+  for (Ticket ticket : offered) {
+    KS_PROBE("sysv: a firm offer outlives its node");
+    sleeper(ticket).stage = Stage::Claimed;
+    on_claim(ticket, context);
   }
 }
 
@@ -67,7 +105,7 @@ void WaitingRoom::resume(const Origin& origin, const StepContext& context) {
   std::erase_if(thawed, [&](Ticket ticket) { return sleeper(ticket).stage != Stage::Paused; });
   for (Ticket ticket : thawed) sleeper(ticket).stage = Stage::Asleep;
   if (!thawed.empty()) on_return(context);
-  for (Ticket ticket : thawed) end_if_interrupted(ticket, context);
+  for (Ticket ticket : thawed) sleep_or_end(ticket, context);
 }
 
 const WaitingRoom::Sleeper* WaitingRoom::find_sleeper(const Origin& from, CallId call) const {
@@ -76,11 +114,12 @@ const WaitingRoom::Sleeper* WaitingRoom::find_sleeper(const Origin& from, CallId
 }
 
 void WaitingRoom::set_standing(const Origin& origin, Standing standing, const StepContext& context) {
+  if (standing == Standing::Expelled) take_firm_offers(origin, context);
   const std::vector<Ticket> affected = tickets_of(origin);
   if (affected.empty()) return;
   if (standing == Standing::Trusted) {
     on_return(context);
-    for (Ticket ticket : affected) end_if_interrupted(ticket, context);
+    for (Ticket ticket : affected) sleep_or_end(ticket, context);
     return;
   }
 
@@ -88,7 +127,6 @@ void WaitingRoom::set_standing(const Origin& origin, Standing standing, const St
   for (Ticket ticket : affected) {
     Sleeper& silent = sleeper(ticket);
     if (standing == Standing::Expelled) {
-      if (silent.has_offer() && silent.offer.firm) KS_PROBE("sysv: a firm offer outlives its node");
       silent.call.interrupted = EINTR;
       lapsed |= set_back(silent, Stage::Gone);
     } else if (silent.stage == Stage::Offered && !silent.offer.firm && !silent.counted) {
@@ -99,7 +137,7 @@ void WaitingRoom::set_standing(const Origin& origin, Standing standing, const St
     KS_PROBE("sysv: a silent node's offer lapses");
     on_lapse(context);
   }
-  for (Ticket ticket : affected) end_if_interrupted(ticket, context);
+  for (Ticket ticket : affected) sleep_or_end(ticket, context);
 }
 
 void WaitingRoom::release_interrupted(const StepContext& context) {
@@ -157,13 +195,17 @@ Ticket WaitingRoom::add_sleeper(Call call, const StepContext& context) {
   return ticket;
 }
 
-void WaitingRoom::make_offer(Sleeper& sleeper, Firmness firmness, const StepContext& context) {
+void WaitingRoom::make_offer(Sleeper& sleeper, Firmness firmness, const StepContext& context, Bytes message) {
   const bool firm = firmness == Firmness::Firm;
   sleeper.stage = Stage::Offered;
+  sleeper.sleep = 0;
   sleeper.offer = {
       {context.step.map_version, next_ticket()}, firm, sleeper.counted, firmness == Firmness::Assured};
-  if (firm) return context.tell(sleeper.call.from, sleeper.call.id, sleeper.offer);
-  context.step.notify_early(sleeper.call.from, encode_notice({sleeper.call.id, sleeper.offer}));
+  Offer sent = sleeper.offer;
+  sent.message = std::move(message);
+  // A claim cannot be taken back. So a message is claimed only from a chain that has just been seen to work.
+  if (firm || !sent.message.empty()) return context.tell(sleeper.call.from, sleeper.call.id, std::move(sent));
+  context.step.notify_early(sleeper.call.from, encode_notice({sleeper.call.id, std::move(sent)}));
 }
 
 // After a longer time, one more hop costs little.
@@ -198,13 +240,20 @@ void WaitingRoom::finish(Ticket ticket, int64_t value, Bytes data, const StepCon
   if (!has_result) answer(leaving.call, value, std::move(data), answering);
 }
 
-void WaitingRoom::end_if_interrupted(Ticket ticket, const StepContext& context) {
+void WaitingRoom::sleep_or_end(Ticket ticket, const StepContext& context) {
   auto found = sleepers_.find(ticket);
-  if (found == sleepers_.end() || found->second.has_offer() || found->second.call.interrupted == 0) return;
-  if (available(found->second, context)) {
+  if (found == sleepers_.end() || found->second.has_offer()) return;
+  Sleeper& waiting = found->second;
+  const Call& call = waiting.call;
+  const auto* operate = std::get_if<Operate>(&call.request);
+  if (waiting.stage == Stage::Gone) return finish(ticket, -int64_t{call.interrupted}, {}, context);
+  if (!available(waiting, context)) return;
+  if (call.interrupted != 0) {
     leaving_.insert(ticket);
-  } else if (found->second.stage == Stage::Gone) {
-    finish(ticket, -int64_t{found->second.call.interrupted}, {}, context);
+  } else if (operate != nullptr && operate->timeout && waiting.sleep == 0) {
+    waiting.sleep = next_ticket();
+    waiting.sleep_epoch = context.step.moment.epoch;
+    context.tell(call.from, call.id, Asleep{waiting.sleep, *operate->timeout});
   }
 }
 

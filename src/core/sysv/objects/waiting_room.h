@@ -18,6 +18,9 @@ class WaitingRoom {
   void update(const Origin& from, const Update& update, const StepContext& context);
   void set_standing(const Origin& origin, Standing standing, const StepContext& context);
 
+  // Whether the call sleeps in its place. If so it now counts as seen.
+  bool show_asleep(const Origin& from, CallId call, const StepContext& context);
+
   // Ends the interrupted calls that are not in doubt. Requires that no undo waits, since that too may yet
   // turn out to have granted one before its signal.
   void release_interrupted(const StepContext& context);
@@ -40,15 +43,19 @@ class WaitingRoom {
     Call call;
     int64_t since = 0;
     Stage stage = Stage::Asleep;
-    Offer offer;
-    // By GETNCNT or GETZCNT. Until then no call can tell that it has begun, so it may be passed over while
-    // its node is frozen or suspected. From then on it may not.
+    Offer offer;         // without its text
+    Ticket message = 0;  // the one that the offer names
+    // Until GETNCNT, GETZCNT or its thread's state has shown a semop asleep, nobody can tell that it has
+    // begun, so it may be passed over while its node is frozen or suspected. From then on it may not.
     bool counted = false;
+    bool seen = false;  // a receiver's thread has been shown asleep; it may still be passed over
+    Ticket sleep = 0;   // see Asleep; 0 once it could have been served
+    Epoch sleep_epoch = 0;
     std::optional<Moment> alive_at;  // its node's latest word, if it came when the sleeper was next in line
     std::optional<Moment> probed_at;
 
     bool has_offer() const { return stage == Stage::Offered || stage == Stage::Claimed; }
-    KS_FIELDS(call, since, stage, offer, counted, alive_at, probed_at)
+    KS_FIELDS(call, since, stage, offer, message, counted, seen, sleep, sleep_epoch, alive_at, probed_at)
   };
 
   ~WaitingRoom() = default;
@@ -64,11 +71,13 @@ class WaitingRoom {
   // Some sleeper's offer has been claimed.
   virtual void on_claim(Ticket ticket, const StepContext& context) = 0;
 
-  // Some sleepers have lost their offers. Ends with end_if_interrupted for each that has no new one.
+  // Some sleepers have lost their offers. Ends with sleep_or_end for each that has no new one.
   virtual void on_lapse(const StepContext& context) = 0;
 
   // Some sleepers that were passed over can take offers again.
   virtual void on_return(const StepContext& context) = 0;
+
+  virtual void on_seen(Sleeper& sleeper) = 0;
 
   // Gives a sleeper, which has been removed, its result.
   virtual void answer(const Call& call, int64_t value, Bytes data, const StepContext& context) {
@@ -90,20 +99,23 @@ class WaitingRoom {
 
   Ticket add_sleeper(Call call, const StepContext& context);
   Sleeper remove_sleeper(Ticket ticket);
-  void make_offer(Sleeper& sleeper, Firmness firmness, const StepContext& context);
+  void make_offer(Sleeper& sleeper, Firmness firmness, const StepContext& context, Bytes message = {});
   static bool has_just_spoken(const Sleeper& sleeper, const StepContext& context);
   static void probe(Sleeper& sleeper, const StepContext& context);
   void finish(Ticket ticket, int64_t value, Bytes data, const StepContext& context);
 
   // At once if it is gone, and otherwise at release_interrupted. One that is being passed over stays until
-  // it can take offers again, since what it waits for may be there.
-  void end_if_interrupted(Ticket ticket, const StepContext& context);
+  // it can take offers again, since what it waits for may be there. One that is not interrupted starts its
+  // time-out.
+  void sleep_or_end(Ticket ticket, const StepContext& context);
 
  private:
   // Takes away the sleeper's offer, if it has one, and says whether it did.
   static bool set_back(Sleeper& sleeper, Stage stage);
 
   std::vector<Ticket> tickets_of(const Origin& origin) const;
+  void time_out(Ticket ticket, const StepContext& context);
+  void take_firm_offers(const Origin& origin, const StepContext& context);
   void pause(const Origin& origin);
   void resume(const Origin& origin, const StepContext& context);
   bool is_blocked_in_semop(const Sleeper& sleeper, const StepContext& context) const;

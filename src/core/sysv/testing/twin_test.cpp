@@ -308,6 +308,7 @@ class RandomRun {
         for (int index = 0; index < kThreads; ++index) unpark(index);
         cluster_.settle();
       }
+      if (parks_) look_at_sleepers();
       judge_.quiet();
       if (const int index = pick(kThreads); busy_[index]) stop(index);
     }
@@ -315,6 +316,13 @@ class RandomRun {
   }
 
  private:
+  // From now on the judge takes them to be asleep, which a program knows only if it has looked.
+  void look_at_sleepers() {
+    for (const Thread* thread : threads_)
+      cluster_.node(thread->node).caller.show_asleep(thread->call, [](bool) {});
+    cluster_.settle();
+  }
+
   void stop(int index) {
     judge_.signalled(index);
     threads_[index]->running = false;
