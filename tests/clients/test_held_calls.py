@@ -145,6 +145,19 @@ def test_an_alarmed_call_leaves_what_is_posted_later_while_its_agent_is_stalled(
     assert world.observer(left) == 0
 
 
+@on_a_cluster
+def test_a_signal_ends_a_sleep_though_a_sibling_runs_its_handler(world):
+    take, _, _ = taking(world, "value")
+    world.victim(f"libc.signal({int(signal.SIGALRM)}, libc.getpid)")
+    masks = "[libc.pthread_sigmask(2, bytes([bits]) * 128, None) for bits in (255, 0)]"  # the second takes what is pending
+    world.victim(f"in_thread(lambda: [({masks}, time.sleep(0.001)) for _ in range(60000)])")
+    world.victim.begin(take)
+    world.settle(world.victim)
+    with world.slow():
+        world.victim.signal(signal.SIGALRM)
+    assert world.victim.result() == "EINTR"
+
+
 @pytest.mark.xfail(raises=AssertionError, reason="known issue: call-outruns-signal")
 def test_a_signalled_call_leaves_what_is_posted_later_on_a_slow_network(tmp_path):
     (tmp_path / "config.toml").write_text("lease_ms = 10000\n")

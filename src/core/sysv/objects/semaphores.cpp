@@ -209,7 +209,9 @@ Semaphores::Lists::const_iterator Semaphores::find_list(const Undo& undo) const 
 }
 
 void Semaphores::revert(const Call& call, std::span<const SemOp> ops) {
-  for (const SemOp& op : ops) {
+  // Last to first, so that no adjustment passes through a value that it never had.
+  for (size_t index = ops.size(); index-- > 0;) {
+    const SemOp& op = ops[index];
     values_[op.number] -= op.change;
     if ((op.flags & SEM_UNDO) != 0) adjust({call.from, call.subject.undo}, op.number, op.change);
   }

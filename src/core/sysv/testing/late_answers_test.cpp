@@ -147,6 +147,16 @@ TEST_F(LateAnswers, ATakeThatReturnedOutlivesItsLostClaim) {
   EXPECT_FALSE(next.result);
 }
 
+TEST_F(LateAnswers, ASemopThatIsTakenBackLeavesItsAdjustments) {
+  semop(0, 32767);
+  Thread& holder = semop(1, -32767, SEM_UNDO);
+  c.begin(holder, Operate{set, {{0, 32767, SEM_UNDO}, {0, -1, SEM_UNDO}, {1, -1, IPC_NOWAIT}}});
+  c.settle();
+  c.exit(holder);
+  c.settle();
+  EXPECT_EQ(semctl(GETVAL), 32767);
+}
+
 TEST_F(LateAnswers, AStalePreviewReplacesNoOffer) {
   const Thread& taker = semop(1, -1);
   Caller& caller = c.node(1).caller;
