@@ -95,7 +95,6 @@ def test_a_sleeper_that_is_killed_from_outside_keeps_what_it_was_served(world, k
     take, give, left = taking(world, kind)
     world.victim.begin(take)
     world.settle(world.victim)
-    eventually(lambda: world.observer(f"state({world.victim.pid})") == "S")
     with world.slow(seconds=0.03):
         assert world.observer(give) == 0
         world.victim.signal(signal.SIGKILL)

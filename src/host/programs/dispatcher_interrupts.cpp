@@ -9,6 +9,15 @@ namespace {
 // A copy names its thread by id. So a killed thread is kept until that copy has surely found it.
 constexpr Duration kLongestCopy = 10s;
 
+// The usual signals come from a kill, which waits for the call and must not take back an earlier post.
+bool may_die_of_timer(pid_t host_tid) {
+  const uint64_t fatal = proc::due_signals(host_tid).fatal;
+  for (int signal = 1; signal < NSIG; ++signal) {
+    if ((fatal >> (signal - 1) & 1) != 0 && !usually_halts(signal)) return true;
+  }
+  return false;
+}
+
 bool is_target(int32_t target, const Process& process, const Thread* sender) {
   if (target == 0) return sender != nullptr && getpgid(process.host_pid) == getpgid(sender->process.host_pid);
   const std::optional<proc::Status> status = proc::status(process.host_pid);
@@ -120,7 +129,7 @@ bool Dispatcher::can_claim(sysv::CallId call) {
   return found != calls_.end() && found->second->call->ioctl && !must_yield_to_signal(*found->second);
 }
 
-// An offer may be younger than a signal that kills the thread, or whose handler may jump past the result. A
+// An offer may be younger than a fatal alarm, or than a signal whose handler may jump past the result. A
 // call yields to handlers only once, or a stream of signals could keep it from ever taking anything.
 bool Dispatcher::must_yield_to_signal(Thread& thread) {
   Thread::Call& call = *thread.call;
@@ -128,7 +137,8 @@ bool Dispatcher::must_yield_to_signal(Thread& thread) {
   call_file_.catch_up();
   if (call.woken && !call.yields_to_signal) {
     const Disturbance why = disturbance_of(thread);
-    call.yields_to_signal = why == Disturbance::Death || (why == Disturbance::Handler && !call.handled);
+    call.yields_to_signal = (why == Disturbance::Death && may_die_of_timer(thread.host_tid)) ||
+                            (why == Disturbance::Handler && !call.handled);
   }
   return call.yields_to_signal;
 }
