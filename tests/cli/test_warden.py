@@ -4,6 +4,7 @@ import contextlib
 import errno
 import fcntl
 import os
+import re
 import select
 import signal
 import socket
@@ -409,6 +410,30 @@ def test_a_stopped_warden_means_the_fence(node, folder, victims):
         assert "lease ended" in spinner.last_words()
         assert spinner.last_alive() < lease_end + MARGIN
     node.expect("gone")
+
+
+@pytest.mark.parametrize("agent", ["runs", "stalls"])
+def test_the_fence_holds_though_the_warden_cannot_die(node, folder, agent):
+    spinner = Spinner(node, 0, folder)
+    with held_by_a_debugger(node.warden_pid, at_exit=True):
+        os.kill(node.warden_pid, signal.SIGSTOP)
+        if agent == "stalls":
+            node.agent.send_signal(signal.SIGSTOP)
+        lease_end = boot_time() + node.LEASE
+        comes_true(lambda: runs_no_further(spinner.pid), 2 * node.LEASE)
+        node.agent.send_signal(signal.SIGCONT)
+    assert "lease ended" in spinner.last_words()
+    assert spinner.last_alive() < lease_end + MARGIN
+
+
+@pytest.mark.parametrize("guard", ["warden_pid", "init_pid"])
+def test_the_guards_code_is_locked_in_memory(node, guard):
+    def is_locked():
+        smaps = Path(f"/proc/{getattr(node, guard)}/smaps").read_text()
+        code = re.findall(r" r-xp [^\n]*/.*?Size: +(\d+).*?Rss: +(\d+).*?VmFlags:([^\n]*)", smaps, re.DOTALL)
+        return code and all(size == resident and "lo" in flags.split() for size, resident, flags in code)
+
+    assert comes_true(is_locked, 10)
 
 
 def test_programs_that_a_stopped_warden_cannot_thaw_are_killed(node, folder):

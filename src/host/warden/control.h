@@ -32,6 +32,7 @@ struct Control {
   int guards_group = -1;    // the cgroup for init
   int wake_warden = -1;     // an eventfd
   int wake_agent = -1;      // an eventfd
+  int fence = -1;           // a timerfd, which expires at `fence_at`
   int pid_cursor = -1;      // /proc/sys/kernel/ns_last_pid
   int gate_folder = -1;     // see exit_gate.h
   std::array<char, 32> group_name{};
@@ -47,7 +48,7 @@ struct Control {
   std::atomic<bool> ending = false;  // init is to kill the programs, or is doing so
   std::atomic<bool> killed = false;  // it has done so
   std::atomic<Time> lease_end;
-  std::atomic<Time> fence_at = kNever;  // when the kernel will kill the warden
+  std::atomic<Time> fence_at = kNever;  // when init will kill the programs
   std::atomic<uint32_t> runs = 0;       // how many `keyspan run` commands are inside
   std::atomic<uint32_t> strays_killed = 0;
   std::atomic<uint32_t> thaws = 0;  // shows a freeze that began and ended between two of the agent's looks

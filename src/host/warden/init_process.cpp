@@ -2,7 +2,6 @@
 // has died.
 
 #include <linux/sched.h>
-#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/utsname.h>
 #include <sys/wait.h>
@@ -57,7 +56,6 @@ void linger(const Control& control) {
 void run_init(Control& control) {
   prctl(PR_SET_PDEATHSIG, kWakeInit);
   prctl(PR_SET_NAME, "keyspan-init");
-  mlockall(MCL_CURRENT | MCL_ONFAULT);  // the fence must not wait for a disk
   const sigset_t others = catch_wakers();
 
   limit_tasks(control);
@@ -66,7 +64,10 @@ void run_init(Control& control) {
   if (start_namespace(control, control.reaper) == 0) run_reaper(control);
   write_number(control.pid_cursor, os::kReservedPids);
 
-  std::array<pollfd, 3> guards{{{control.warden, POLLIN}, {control.agent, POLLIN}, {control.reaper, POLLIN}}};
+  // From here to the kill, nothing needs a page that is not locked, new memory, or a lock that sleeps.
+  stay_in_memory(control);
+  std::array<pollfd, 4> guards{
+      {{control.fence, POLLIN}, {control.warden, POLLIN}, {control.agent, POLLIN}, {control.reaper, POLLIN}}};
   while (!control.ending) {
     if (waitpid(anchor, nullptr, WNOHANG) == anchor && !start_anchor(anchor)) break;
     if (ppoll(guards.data(), guards.size(), nullptr, &others) > 0) break;

@@ -7,6 +7,7 @@
 #include <charconv>
 #include <csignal>
 #include <cstring>
+#include <span>
 #include <string_view>
 
 #include "os/fd.h"
@@ -93,6 +94,18 @@ inline bool write_number(int file, uint32_t number) {
   std::array<char, 16> text;
   const ssize_t size = std::to_chars(text.begin(), text.end(), number).ptr - text.begin();
   return pwrite(file, text.data(), size, 0) == size;
+}
+
+// Calls `visit` with each of the caller's mappings, and its line of /proc/self/maps.
+template <class Visit>
+void for_each_mapping(Visit visit) {
+  for_each_line(AT_FDCWD, "/proc/self/maps", [&](std::string_view line) {
+    uintptr_t start = 0;
+    uintptr_t end = 0;
+    const char* dash = std::from_chars(line.begin(), line.end(), start, 16).ptr;
+    std::from_chars(dash + 1, line.end(), end, 16);
+    visit(std::span(reinterpret_cast<std::byte*>(start), end - start), line);
+  });
 }
 
 }  // namespace keyspan::warden

@@ -1,6 +1,7 @@
 #include "warden/processes.h"
 
 #include <linux/sched.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 
@@ -43,6 +44,17 @@ void take_name(const char* name) {
   std::array<char, 4096> words;
   const os::Fd file(open("/proc/self/cmdline", O_RDONLY | O_CLOEXEC));
   std::fill_n(program_invocation_name, read(file.get(), words.data(), words.size()), '\0');
+}
+
+// To populate everything would copy the agent's heap, so the rest is locked as it is used.
+void stay_in_memory(const Control& control) {
+  mlockall(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT);
+  for_each_mapping([](std::span<std::byte> mapping, std::string_view line) {
+    const bool is_private_file = line[line.find(' ') + 4] == 'p' && line.find('/') != std::string_view::npos;
+    if (is_private_file) mlock(mapping.data(), mapping.size());
+  });
+  mlock(&control, sizeof control);
+  mlock(&errno, sizeof errno);
 }
 
 sigset_t catch_wakers() {

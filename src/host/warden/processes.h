@@ -41,6 +41,9 @@ pid_t start_namespace(Control& control, int& pidfd);
 // Leaves the shared table, for one that has only these.
 void keep_only(std::initializer_list<int> descriptors);
 
+// Locks the caller's code, data, stack and `control` in memory, so that it need not wait for a disk.
+void stay_in_memory(const Control& control);
+
 // Returns a mask for ppoll, under which SIGCHLD and kWakeInit end the sleep.
 sigset_t catch_wakers();
 

@@ -49,6 +49,10 @@ os::Fd make_event() {
   return os::Fd(os::must(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot make an eventfd"));
 }
 
+os::Fd make_timer(clockid_t clock) {
+  return os::Fd(os::must(timerfd_create(clock, TFD_CLOEXEC | TFD_NONBLOCK), "cannot make a timer"));
+}
+
 void drain(const os::Fd& event) {
   eventfd_t ignored = 0;
   eventfd_read(event.get(), &ignored);
@@ -83,6 +87,7 @@ class Guards {
     control.agent = agent_.get();
     control.wake_warden = wake_warden.get();
     control.wake_agent = wake_agent.get();
+    control.fence = fence_.get();
     control.pid_cursor = pid_cursor_.get();
     control.moves = moves_.ring();
     control.guards_group = group_.get();
@@ -126,6 +131,7 @@ class Guards {
  private:
   Control& control_;
   os::Fd agent_{os::must(os::open_pidfd(getpid()), "cannot open a pidfd")};
+  os::Fd fence_ = make_timer(CLOCK_BOOTTIME);
   os::Fd pid_cursor_ = open_file("/proc/sys/kernel/ns_last_pid", O_RDWR);
   os::Fd group_ = open_guards_group();
   MoveWatch moves_;
@@ -167,6 +173,7 @@ class Warden::Impl {
                    });
     freeze_watch_ = loop.watch(control_->wake_agent, EPOLLIN, [this](uint32_t) { on_freeze_or_thaw(); });
     warden_watch_ = loop.watch(guards_->warden.get(), EPOLLIN, [this](uint32_t) { on_guard_lost(); });
+    fence_watch_ = loop.watch(control_->fence, EPOLLIN, [this](uint32_t) { on_guard_lost(); });
     init_watch_ = loop.watch(control_->init, EPOLLIN, [this](uint32_t) {
       on_guard_lost();
       report_gone();
@@ -196,6 +203,7 @@ class Warden::Impl {
     os::send_signal(control_->init, kWakeInit);
     entry_->close(why);
     warden_watch_ = {};
+    fence_watch_ = {};
 
     // Init ends only when every program has been reaped, which a stopped `keyspan run` does not do.
     const itimerspec each_period{.it_interval = {kKillingSeconds, 0}, .it_value = {kKillingSeconds, 0}};
@@ -282,8 +290,7 @@ class Warden::Impl {
   std::optional<EntryServer> entry_;
   os::Fd pid_namespace_;
   os::Fd ipc_namespace_;
-  os::Fd killing_timer_{
-      os::must(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK), "cannot make a timer")};
+  os::Fd killing_timer_ = make_timer(CLOCK_MONOTONIC);
   std::optional<std::string> why_killed_;
   int killing_checks_ = 0;
   bool reported_frozen_ = false;
@@ -291,6 +298,7 @@ class Warden::Impl {
   uint32_t reported_strays_ = 0;
   os::EventLoop::Watch freeze_watch_;
   os::EventLoop::Watch warden_watch_;
+  os::EventLoop::Watch fence_watch_;
   os::EventLoop::Watch init_watch_;
   os::EventLoop::Watch killing_watch_;
 };

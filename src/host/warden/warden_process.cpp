@@ -1,15 +1,18 @@
-// The warden keeps one rule: at any moment either the programs are frozen, or a kernel timer is set to kill
-// it, and them with it, when the lease ends. It may be stopped or killed between any two lines.
+// The warden keeps one rule: at any moment either the programs are frozen, or the fence is set for the
+// lease's end. It may be stopped or killed between any two lines, or wait in the kernel for any time.
+//
+// The fence is a kernel timer that has init kill the programs, with no help from the warden. A second timer
+// kills the warden then, whose death wakes an init that was stopped.
 
 #include <linux/sched.h>
 #include <sched.h>
 #include <sys/eventfd.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/timerfd.h>
 #include <sys/wait.h>
 
 #include <algorithm>
-#include <charconv>
 
 #include "os/event_loop.h"
 #include "os/pidfd.h"
@@ -34,19 +37,16 @@ timespec to_timespec(Duration span) { return {.tv_sec = span / 1s, .tv_nsec = (s
 // The clone holds a copy-on-write image of the agent's heap, which could come to double its cost.
 void drop_agent_memory() {
   if (KEYSPAN_SANITIZED) return;  // a sanitizer keeps its own state in such mappings
-  constexpr uintptr_t kLarge = 1 << 20;
-  const auto stack = reinterpret_cast<uintptr_t>(__builtin_frame_address(0));
-  const auto thread_block = reinterpret_cast<uintptr_t>(&errno);
-  for_each_line(AT_FDCWD, "/proc/self/maps", [&](std::string_view line) {
-    uintptr_t start = 0;
-    uintptr_t end = 0;
-    const char* dash = std::from_chars(line.begin(), line.end(), start, 16).ptr;
-    std::from_chars(dash + 1, line.end(), end, 16);
-    const auto holds = [&](uintptr_t address) { return start <= address && address < end; };
+  constexpr size_t kLarge = 1 << 20;
+  const void* stack = __builtin_frame_address(0);
+  const void* thread_block = &errno;
+  for_each_mapping([&](std::span<std::byte> mapping, std::string_view line) {
+    const auto holds = [&](const void* address) {
+      return mapping.data() <= address && address < mapping.data() + mapping.size();
+    };
     const bool anonymous = line.find(" rw-p 00000000 00:00 0 ") != std::string_view::npos;
-    if (anonymous && end - start >= kLarge && !holds(stack) && !holds(thread_block)) {
-      madvise(reinterpret_cast<void*>(start), end - start, MADV_DONTNEED);
-    }
+    if (anonymous && mapping.size() >= kLarge && !holds(stack) && !holds(thread_block))
+      madvise(mapping.data(), mapping.size(), MADV_DONTNEED);
   });
 }
 
@@ -69,7 +69,8 @@ class LeaseKeeper {
     sigevent event{};
     event.sigev_notify = SIGEV_SIGNAL;
     event.sigev_signo = SIGKILL;
-    if (timer_create(CLOCK_BOOTTIME, &event, &fence_) != 0) give_up(control, "cannot make the fence's timer");
+    if (timer_create(CLOCK_BOOTTIME, &event, &own_end_) != 0)
+      give_up(control, "cannot make the fence's timer");
   }
 
   // Freezes or thaws as the lease demands. Returns how long that will stay right.
@@ -102,7 +103,8 @@ class LeaseKeeper {
   void set_fence(Time when) {
     itimerspec setting{};
     if (when != kNever) setting.it_value = to_timespec(when.time_since_epoch());
-    if (timer_settime(fence_, TIMER_ABSTIME, &setting, nullptr) != 0) _exit(1);
+    if (timerfd_settime(control_.fence, TFD_TIMER_ABSTIME, &setting, nullptr) != 0) _exit(1);
+    if (timer_settime(own_end_, TIMER_ABSTIME, &setting, nullptr) != 0) _exit(1);
     control_.fence_at = when;
   }
 
@@ -143,7 +145,7 @@ class LeaseKeeper {
 
   Control& control_;
   os::SystemClock clock_;
-  timer_t fence_{};
+  timer_t own_end_{};
   pid_t hider_ = -1;
 };
 
@@ -155,6 +157,7 @@ void run_warden(Control& control) {
   sigprocmask(SIG_SETMASK, &all, nullptr);
   prctl(PR_SET_NAME, "keyspan-warden");
   drop_agent_memory();
+  stay_in_memory(control);
 
   if (!outrank_programs()) {
     give_up(control, "the warden needs real-time priority (grant CAP_SYS_NICE and a real-time CPU budget)");
