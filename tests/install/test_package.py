@@ -115,6 +115,9 @@ class TestUnit:
         start, status, state = guest.unconfigured
         assert (start.returncode, status, state) == (1, "78", "failed")
 
+    def test_a_workers_death_for_memory_does_not_stop_it(self, guest):
+        assert unit(guest, "OOMPolicy") == "continue"
+
     def test_a_stop_moves_the_shards_and_saves_the_pages(self, guest):
         write = "$at = shmat(shmget(5, 4096, IPC_CREAT | 0666), undef, 0); $| = 1; memwrite($at, kept, 0, 4); print qq(\\n); memwrite($at, $i++, 8, 8) while 1"
         with guest.start(f"exec keyspan run -- {PERL} '{write}'", user=True, **PIPES) as writer:
