@@ -240,18 +240,6 @@ struct Reach {
   KS_FIELDS(id, node, members)
 };
 
-// From an agent that is stopping, to wherever another may run.
-struct RollCall {
-  KS_NO_FIELDS
-};
-
-// The reply of an agent that is not stopping.
-struct Present {
-  NodeId node = kNoNode;
-
-  KS_FIELDS(node)
-};
-
 // A message between two nodes that have no direct path, on its way through a third.
 struct Relayed {
   Address from;
@@ -262,9 +250,8 @@ struct Relayed {
   KS_FIELDS(from, to, hears_directly, message)
 };
 
-using Message =
-    std::variant<VoteRequest, VoteReply, Append, AppendReply, Hello, Answer, Redirect, Beat, Requests,
-                 MapNews, SurvivingMap, Force, Relayed, RelayedRenewal, Renewals, Grants, RelayedAnswer,
-                 Sounding, Knock, Reach, Found, Unfounded, RollCall, Present>;
+using Message = std::variant<VoteRequest, VoteReply, Append, AppendReply, Hello, Answer, Redirect, Beat,
+                             Requests, MapNews, SurvivingMap, Force, Relayed, RelayedRenewal, Renewals,
+                             Grants, RelayedAnswer, Sounding, Knock, Reach, Found, Unfounded>;
 
 }  // namespace keyspan::council

@@ -78,10 +78,9 @@ struct VoteReply {
   Term term = 0;
   NodeId voter = kNoNode;
   bool granted = false;
-  Lineage lineage;  // of the voter's log
+  bool blank = false;
 
-  bool blank() const { return lineage.count == 0; }
-  KS_FIELDS(ballot, term, voter, granted, lineage)
+  KS_FIELDS(ballot, term, voter, granted, blank)
 };
 
 // Without entries, a heartbeat.
@@ -94,9 +93,8 @@ struct Append {
   std::optional<Snapshot> snapshot;  // at `previous`
   std::vector<Entry> entries;
   Index commit = 0;
-  bool to_learner = false;
 
-  KS_FIELDS(term, leader, to, round, previous, snapshot, entries, commit, to_learner)
+  KS_FIELDS(term, leader, to, round, previous, snapshot, entries, commit)
 };
 
 struct AppendReply {
