@@ -1,7 +1,7 @@
 # Verdicts on 0.5.0's losses and wrong answers
 
 A model that wrote none of the product classed 0.5.0's 59 known issues, and added others from the manual and this journal. These are all that it classed as a loss or a wrong answer, and the hangs that it thought could be fixed.
-*Loud* means that the difference stays, but is refused or gets a message. *Row* means that a part is still among the [known issues](../../docs/known-issues.md).
+*Loud* means that the difference stays, but is refused or gets a message. *Row* means that a part is still among the [known issues](../../README.md#known-issues).
 
 ## Losses
 

@@ -11,7 +11,7 @@ The labels are that list's. Bugs that testers found since are in [the index](../
 | No fix is possible | The row gives the argument. |
 | Outside | Nothing is promised for it, and the row says why. |
 
-A row with several parts has the verdict of its worst. A name in `code` was a known issue of 0.5.0, with a test that was expected to fail. Many have [since been fixed](verdicts-on-0.5.0.md), and the manual has [the current list](../../docs/known-issues.md).
+A row with several parts has the verdict of its worst. A name in `code` was a known issue of 0.5.0, with a test that was expected to fail. Many have [since been fixed](verdicts-on-0.5.0.md), and the manual has [the current list](../../README.md#known-issues).
 
 ## Lost data
 

@@ -59,7 +59,7 @@ def test_the_index_lists_every_page(index, folder):
 
 
 def test_each_known_issue_has_a_test_and_each_expected_failure_is_a_known_issue():
-    page = (ROOT / "docs/known-issues.md").read_text()
+    page = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2]
     listed = set(re.findall(r"^\| `([a-z-]+)`", page, re.MULTILINE))
     tests = "".join(file.read_text() for file in (ROOT / "tests").rglob("*.py"))
     assert listed and listed == set(re.findall(r'(?:"known issue: |@known\(")([a-z-]+)"', tests))
