@@ -4,7 +4,8 @@ import json
 import subprocess
 import textwrap
 
-from localcluster import LocalCluster
+import pytest
+from localcluster import BareKernel, LocalCluster
 
 PRELUDE = """
 import ctypes, os, signal, sys, time
@@ -44,6 +45,17 @@ def places(folder):
     found = (folder / "places").read_text().split()
     (folder / "places").unlink()
     return found
+
+
+def agree(cluster, folder, code, *options):
+    """The job prints the same spread as on the bare kernel."""
+    with BareKernel() as kernel:
+        expected = kernel.run(0, master(code)).stdout
+    count = len(places(folder))
+    done = cluster.job(master(code), *options)
+    if not expected or done.stderr or places(folder) != ["away"] * count:
+        pytest.fail(f"the job was not spread: {done.stderr}")
+    assert done.stdout == expected
 
 
 class SpreadCluster(LocalCluster):

@@ -1,18 +1,7 @@
 """What a worker has written is there, and whole, when it says so. The kernel is the judge."""
 
 import pytest
-from jobs import master, places
-from localcluster import BareKernel
-
-
-def agree(cluster, folder, code):
-    with BareKernel() as kernel:
-        expected = kernel.run(0, master(code)).stdout
-    count = len(places(folder))
-    done = cluster.job(master(code))
-    if not expected or done.stderr or places(folder) != ["away"] * count:
-        pytest.fail(f"the job was not spread: {done.stderr}")
-    assert done.stdout == expected
+from jobs import agree
 
 
 @pytest.mark.parametrize("tell, hear", [
@@ -221,18 +210,21 @@ def test_output_by_another_way_is_there_when_a_file_announces_it(cluster, folder
     """)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: spread-polled-terminal-is-read")
 def test_a_worker_that_polls_a_terminal_takes_nothing(cluster, folder):
-    done = cluster.job(master("""
+    agree(cluster, folder, """
         keys, terminal = os.openpty(); os.dup2(terminal, 0); os.write(keys, b"one\\ntwo\\n")
         say(wait(start("import select; select.select([0], [], [])")) >> 8, os.read(0, 3))
-    """))
-    if "one" not in done.stdout and not (done.stdout.startswith("125") and "taken input" in done.stderr):
-        pytest.fail("the loss is silent")
-    assert done.stdout == "0 b'one'\n"
+    """)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: spread-file-lacks-calls")
+def test_a_worker_maps_a_forwarded_file(cluster, folder):
+    agree(cluster, folder, """
+        log = os.open("log", os.O_RDWR | os.O_CREAT)
+        wait(start("say(libc.mmap(None, 4096, 3, 1, 2, 0) == -1)", lambda: os.dup2(log, 2)))
+    """)
+
+
 def test_a_worker_seeks_through_a_copied_descriptor(cluster, folder):
     agree(cluster, folder, """
         log = os.open("log", os.O_WRONLY | os.O_CREAT)

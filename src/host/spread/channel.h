@@ -14,7 +14,8 @@ std::optional<Message> from_bytes(const Bytes& bytes);
 class Channel {
  public:
   static constexpr size_t kLargestMessage = 1 << 20;
-  static constexpr size_t kLargestBacklog = 8 << 20;  // above the windows of all streams together
+  static constexpr int64_t kLargestPiece = kLargestMessage / 2;  // of a read or write
+  static constexpr size_t kLargestBacklog = 8 << 20;             // above the windows of all streams together
 
   explicit Channel(int socket) : socket_(socket) {}
 

@@ -22,7 +22,7 @@ inline constexpr char kSpreadSocket[] = "spread.sock";  // in the run directory
 inline constexpr size_t kMostFiles = 64;                // open in one worker as it starts
 
 // A runner's descriptors, by which its agent sees that a Sync is due. The first is an epoll of the worker's
-// output pipes. The second is an eventfd, which the runner raises before it reads one.
+// pipes. The second is an eventfd, which the runner raises before it reads one.
 inline constexpr int kUnreadOutput = 3;
 inline constexpr int kReadOutput = 4;
 
@@ -33,33 +33,34 @@ inline constexpr int kOwnContinue = 0x6b73'636f;
 struct FileId {
   std::string file_system;
   uint64_t inode = 0;
+  bool is_on_network = false;  // so each machine has a cache of its own
 
   bool operator==(const FileId&) const = default;
-  KS_FIELDS(file_system, inode)
+  KS_FIELDS(file_system, inode, is_on_network)
 };
 
 // One open file of the worker's.
 struct OpenFile {
   enum class Way : uint8_t {
     Reopen,
-    ReopenOrOutput,
-    Output,
-    Input,          // that nobody else reads, so it is read ahead
-    InputOnDemand,  // read only while the worker waits in a read, and no more than it asks for
+    File,       // a regular one, which is forwarded
+    LooseFile,  // the same, unless it can be opened again
+    Output,     // these two are pipes, terminals or sockets
+    Input,
   };
 
   Way way{};
   std::vector<int32_t> descriptors;
   int32_t flags = 0;
   bool is_standard_error = false;  // see os/standard_error.h
-  bool is_regular = false;
   bool is_terminal = false;
   std::string path;
   FileId id;
   int64_t offset = 0;
 
-  bool is_input() const { return way == Way::Input || way == Way::InputOnDemand; }
-  KS_FIELDS(way, descriptors, flags, is_standard_error, is_regular, is_terminal, path, id, offset)
+  bool is_input() const { return way == Way::Input; }
+  bool is_regular() const { return way == Way::File || way == Way::LooseFile; }
+  KS_FIELDS(way, descriptors, flags, is_standard_error, is_terminal, path, id, offset)
 };
 
 // What the worker may do. The origin's agent has this from the kernel, and overwrites the stand-in's.
@@ -129,46 +130,69 @@ struct Refused {
   KS_FIELDS(why, try_another)
 };
 
-// A stream is named by its place in Launch::files.
+// Late output: bytes whose write has returned already. A stream is named by its place in Launch::files.
 struct Data {
   uint32_t stream = 0;
-  std::string bytes;        // none at the end
-  bool is_preview = false;  // the bytes are still in their pipe
+  std::string bytes;  // none when the worker has closed the stream, which may be an input too
 
-  KS_FIELDS(stream, bytes, is_preview)
+  // Of the window. Tiny pieces must not pile up without limit.
+  uint32_t cost() const { return bytes.size() + 64; }
+  KS_FIELDS(stream, bytes)
 };
 
-// From a stream's receiver.
+inline constexpr int64_t kWindow = 96 << 10;  // for each stream's late output
+
+// From the stand-in, ahead of the answer to any call that has changed it.
 struct Flow {
-  enum class Kind : uint8_t {
-    Written,  // so much of the window is free again
-    Wanted,   // one read of up to so many bytes is due, or none any more
-    Watched,  // the same, for a preview
-    Skipped,  // so much of a preview has been read after all
-    Broken,   // nobody reads it any more
-  };
-
   uint32_t stream = 0;
-  Kind kind{};
-  uint32_t amount = 0;
+  uint32_t events = 0;   // of the real file, as from poll
+  uint32_t written = 0;  // so much of the window is free again
 
-  KS_FIELDS(stream, kind, amount)
+  KS_FIELDS(stream, events, written)
+};
+
+// For the stand-in to make on a pipe, terminal or socket. It gives EAGAIN in place of waiting.
+struct PipeCall {
+  enum class Verb : uint8_t { Read, Write, Poll, CountUnread, GetSize, SetSize };
+
+  uint64_t number = 0;
+  Verb verb{};
+  uint32_t stream = 0;
+  uint32_t size = 0;
+  bool may_stop = false;  // the caller heeds the signal that a terminal has for the background
+  std::string bytes;
+
+  KS_FIELDS(number, verb, stream, size, may_stop, bytes)
 };
 
 // For the stand-in to make on one of its regular files, after it has acted on all earlier messages.
 struct FileCall {
-  enum class Verb : uint8_t { Echo, Open, Close, Read, Write, Seek, Status, Truncate, Sync };
+  enum class Verb : uint8_t {
+    Echo,
+    Open,
+    Flush,
+    Close,
+    Read,
+    Collect,
+    Write,
+    Seek,
+    Status,
+    Truncate,
+    Allocate,
+    SetMode,
+    SetTimes,
+    Sync
+  };
 
   uint64_t number = 0;
   Verb verb = Verb::Echo;
   int32_t descriptor = -1;
-  int64_t offset = 0;    // in a read or write, -1 for the file's own
-  uint64_t size = 0;     // in a write, of these bytes and those that will follow
-  int32_t flags = 0;     // the file's, or a seek's origin
-  bool is_first = true;  // of a write's pieces
+  int64_t offset = 0;  // in a read or write, -1 for the file's own
+  uint64_t size = 0;   // in a Collect or Write, of the pieces that have been collected for it
+  int32_t flags = 0;   // the file's, a seek's origin, or a mode
   std::string bytes;
 
-  KS_FIELDS(number, verb, descriptor, offset, size, flags, is_first, bytes)
+  KS_FIELDS(number, verb, descriptor, offset, size, flags, bytes)
 };
 
 // The same for a lock. An Interrupt has the number of the call whose wait it ends, and no answer of its own.
@@ -274,7 +298,8 @@ struct Abandoned {
   KS_NO_FIELDS
 };
 
-using Message = std::variant<Launch, Started, Refused, Data, Flow, Signal, Kill, Done, Flush, Adopted,
-                             Stopped, Ended, Taken, Abandoned, Sync, Entered, FileCall, FileAnswer, LockCall>;
+using Message =
+    std::variant<Launch, Started, Refused, Data, Flow, Signal, Kill, Done, Flush, Adopted, Stopped, Ended,
+                 Taken, Abandoned, Sync, Entered, FileCall, FileAnswer, LockCall, PipeCall>;
 
 }  // namespace keyspan::spread

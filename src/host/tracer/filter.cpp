@@ -58,17 +58,6 @@ class Builder {
     }
   }
 
-  // Reports the call if its first argument is one of the descriptors. The call's number stays loaded.
-  void prepend(int call, const std::set<int>& descriptors) {
-    const Label otherwise = here();
-    prepend({load(kNumber)});
-    for (const int descriptor : descriptors)
-      prepend({branch(BPF_JEQ, descriptor, 0, 1), give(SECCOMP_RET_USER_NOTIF)});
-    prepend({load(argument(0))});
-    prepend(
-        {branch(BPF_JEQ, call, 1, 0), BPF_STMT(BPF_JMP | BPF_JA, static_cast<uint32_t>(here() - otherwise))});
-  }
-
  private:
   Code code_;
 };
@@ -115,10 +104,12 @@ std::vector<sock_filter> filter() {
   }
 
   if (const Guest* guest = own_guest()) {
-    if (guest->watches_handlers()) code.prepend({branch(BPF_JEQ, SYS_rt_sigaction, 0, 1), kReport});
-    for (const int call : guest->pipe_calls()) code.prepend({branch(BPF_JEQ, call, 0, 1), kReport});
-    for (const int call : Guest::kOffsetCalls) {
-      if (!guest->regular_files.empty()) code.prepend(call, guest->regular_files);
+    for (const Route& route : guest->held_routes()) {
+      const Builder::Label next = code.here();
+      const Builder::Label report = code.prepend({kReport});
+      code.prepend({load(kNumber), BPF_STMT(BPF_JMP | BPF_JA, 1)});
+      code.prepend(route, report);
+      code.prepend({branch(BPF_JEQ, route.call, 0, code.here() - next)});
     }
   }
 
@@ -129,6 +120,9 @@ std::vector<sock_filter> filter() {
   code.prepend({branch(BPF_JEQ, SYS_io_uring_setup, 0, 1), kNoSuchCall, kAllow});  // its number is the same
   for (const int call : kSystemV32) code.prepend({branch(BPF_JEQ, call, 0, 1), kReport});
   for (const int call : kSignals32) code.prepend({branch(BPF_JEQ, call, 0, 1), kReport});
+  if (own_guest() != nullptr && (own_guest()->kinds & Guest::kInput) != 0) {
+    for (const int call : Guest::held_32_bit_calls()) code.prepend({branch(BPF_JEQ, call, 0, 1), kReport});
+  }
   code.prepend({load(kAddress + kUpperHalf), branch(BPF_JEQ, 0, 1, 0), kReport, load(kNumber)});
   code.prepend(
       {load(offsetof(seccomp_data, arch)), branch(BPF_JEQ, AUDIT_ARCH_X86_64, code.here() - native, 0)});

@@ -1,29 +1,148 @@
 #include "tracer/guest.h"
 
+#include <fcntl.h>
+#include <linux/audit.h>
+#include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 
-#include <algorithm>
 #include <new>
+#include <sstream>
+
+#include "os/proc.h"
+#include "tracer/filter.h"
 
 namespace keyspan::tracer {
 namespace {
 
+using programs::SystemCall;
+
+constexpr uint8_t kExactPipe = Guest::kInput | Guest::kOutput;
+constexpr uint8_t kPipe = kExactPipe | Guest::kFastOutput;
+constexpr uint8_t kSource = Guest::kRegular | Guest::kInput;
+constexpr uint8_t kSink = Guest::kRegular | Guest::kOutput;
+
+enum class Family : uint8_t { Other, Poll, Splice };
+
+struct Hold {
+  Route route;
+  uint8_t kinds = 0;  // of the files on which the runner serves it
+  Family family = Family::Other;
+};
+
+constexpr Hold kHolds[] = {
+    {{SYS_read}, Guest::kInput},
+    {{SYS_readv}, Guest::kInput},
+    {{SYS_preadv2}, kSource},
+    {{SYS_write}, kSink},
+    {{SYS_writev}, kSink},
+    {{SYS_pwritev2}, kSink},
+    {{SYS_lseek}, Guest::kRegular},
+    {{SYS_pread64}, Guest::kRegular},
+    {{SYS_preadv}, Guest::kRegular},
+    {{SYS_pwrite64}, Guest::kRegular},
+    {{SYS_pwritev}, Guest::kRegular},
+    {{SYS_ioctl, {{1, ~0U, FIONREAD}}}, kPipe},
+    {{SYS_fcntl, {{1, ~0U, F_GETPIPE_SZ}}}, kPipe},
+    {{SYS_fcntl, {{1, ~0U, F_SETPIPE_SZ}}}, kPipe},
+    {{SYS_poll}, kExactPipe, Family::Poll},
+    {{SYS_ppoll}, kExactPipe, Family::Poll},
+    {{SYS_select}, kExactPipe, Family::Poll},
+    {{SYS_pselect6}, kExactPipe, Family::Poll},
+    {{SYS_epoll_wait}, kExactPipe, Family::Poll},
+    {{SYS_epoll_pwait}, kExactPipe, Family::Poll},
+    {{SYS_epoll_pwait2}, kExactPipe, Family::Poll},
+    {{SYS_splice}, kSource, Family::Splice},
+    {{SYS_sendfile}, kSource, Family::Splice},
+    {{SYS_tee}, Guest::kInput, Family::Splice},
+    {{SYS_vmsplice}, Guest::kInput, Family::Splice},
+    // A handler that restarts no call could give a held call EINTR, so it makes its process traced.
+    {{SYS_rt_sigaction}, kSource | Guest::kOutput},
+};
+
+// Those that could take bytes out of a local pipe.
+constexpr std::pair<int, int> kTwinsOf32BitCalls[] = {
+    {3, SYS_read},     {145, SYS_readv}, {187, SYS_sendfile}, {239, SYS_sendfile},
+    {313, SYS_splice}, {315, SYS_tee},   {316, SYS_vmsplice}};
+
 Guest* the_guest = nullptr;
+
+Hold hold_of(const SystemCall& call) {
+  const auto* found = std::ranges::find_if(kHolds, [&](const Hold& hold) {
+    const auto& [index, mask, value] = hold.route.tests[0];
+    return hold.route.call == call.number && (call.arguments[index] & mask) == value;
+  });
+  return found == std::end(kHolds) ? Hold{} : *found;
+}
+
+// Of a splice, only its source.
+std::vector<int> descriptors_in(pid_t thread, const SystemCall& call) {
+  const auto first = static_cast<int>(call.arguments[0]);
+  std::vector<int> found;
+  if (call.number == SYS_poll || call.number == SYS_ppoll) {
+    for (const pollfd& entry :
+         peek_array<pollfd>(thread, call.arguments[0], static_cast<uint32_t>(call.arguments[1])))
+      found.push_back(entry.fd);
+  } else if (call.number == SYS_select || call.number == SYS_pselect6) {
+    for (const long set : {call.arguments[1], call.arguments[2]}) {
+      const std::vector<uint8_t> bits = peek_array<uint8_t>(thread, set, (first + 7L) / 8);
+      for (int number = 0; number < first && number / 8 < std::ssize(bits); ++number) {
+        if ((bits[number / 8] >> number % 8 & 1) != 0) found.push_back(number);
+      }
+    }
+  } else if (Guest::is_poll(call)) {
+    std::istringstream words(os::read_proc(thread, "fdinfo/" + std::to_string(first)));
+    for (std::string word; words >> word;) {
+      if (word == "tfd:") words >> found.emplace_back();
+    }
+  } else {
+    found = {call.number == SYS_sendfile ? static_cast<int>(call.arguments[1]) : first};
+  }
+  return found;
+}
 
 }  // namespace
 
-std::vector<int> Guest::pipe_calls() const {
+SystemCall Guest::native_call_in(const seccomp_notif& notice) {
+  SystemCall call = call_in(notice);
+  if (notice.data.arch == AUDIT_ARCH_X86_64) return call;
+  const auto* twins = std::ranges::find(kTwinsOf32BitCalls, call.number, &std::pair<int, int>::first);
+  call.number = twins == std::end(kTwinsOf32BitCalls) ? -1 : twins->second;
+  return call;
+}
+
+std::vector<int> Guest::held_32_bit_calls() {
   std::vector<int> calls;
-  if (holds_writes) calls.insert(calls.end(), {SYS_write, SYS_writev, SYS_pwritev2});
-  if (holds_reads) calls.insert(calls.end(), {SYS_read, SYS_readv, SYS_preadv2});
+  for (const auto& [call, twin] : kTwinsOf32BitCalls) calls.push_back(call);
   return calls;
 }
 
-bool Guest::holds(const programs::SystemCall& call) const {
-  if (call.number == SYS_rt_sigaction) return watches_handlers();
-  return std::ranges::count(pipe_calls(), call.number) != 0 ||
-         (std::ranges::count(kOffsetCalls, call.number) != 0 &&
-          regular_files.contains(static_cast<int>(call.arguments[0])));
+bool Guest::is_poll(const SystemCall& call) { return hold_of(call).family == Family::Poll; }
+bool Guest::is_splice(const SystemCall& call) { return hold_of(call).family == Family::Splice; }
+
+void Guest::add_stream(File file, uint32_t stream, Kind kind) {
+  streams[file] = {stream, kind};
+  kinds |= kind;
+}
+
+std::vector<Route> Guest::held_routes() const {
+  std::vector<Route> routes;
+  for (const Hold& hold : kHolds) {
+    if ((hold.kinds & kinds) != 0) routes.push_back(hold.route);
+  }
+  return routes;
+}
+
+bool Guest::holds(const SystemCall& call) const { return (hold_of(call).kinds & kinds) != 0; }
+
+Guest::Streams Guest::streams_in(pid_t thread, const SystemCall& call) const {
+  Streams found;
+  const uint8_t served = hold_of(call).kinds;
+  for (const int descriptor : descriptors_in(thread, call)) {
+    const auto stream = streams.find(identity_of(thread, descriptor));
+    if (stream != streams.end() && (stream->second.second & served) != 0) found.set(stream->second.first);
+  }
+  return found;
 }
 
 Guest& make_guest() {

@@ -4,12 +4,14 @@
 #include <sys/syscall.h>
 #include <sys/types.h>
 
+#include <algorithm>
 #include <atomic>
+#include <bitset>
 #include <map>
-#include <set>
 
 #include "abi/marshal.h"
 #include "tracer/process.h"
+#include "tracer/routes.h"
 
 namespace keyspan::tracer {
 
@@ -23,21 +25,31 @@ struct Guest {
 
   using File = Mapping::File;
 
+  using Streams = std::bitset<64>;
+
+  // What a forwarded file is to the worker. These are bits.
+  enum Kind : uint8_t { kRegular = 1, kInput = 2, kOutput = 4, kFastOutput = 8 };
+
   // From the tracer to the runner, with the listener. The runner answers it.
   struct HeldCall {
     seccomp_notif notice;
-    uint32_t stream;
+    Streams streams;
   };
 
-  // The calls that are held on every descriptor, and those that are held only on `regular_files`.
-  std::vector<int> pipe_calls() const;
-  static constexpr int kOffsetCalls[] = {SYS_lseek,    SYS_pread64, SYS_preadv,  SYS_preadv2,
-                                         SYS_pwrite64, SYS_pwritev, SYS_pwritev2};
+  // A 32-bit call that is held gets the number of its 64-bit twin, and any other gets -1.
+  static programs::SystemCall native_call_in(const seccomp_notif& notice);
+  static std::vector<int> held_32_bit_calls();
 
-  // A handler that restarts no call could give a held call EINTR, so it makes its process traced.
-  bool watches_handlers() const { return holds_writes || holds_reads || !regular_files.empty(); }
+  static bool is_poll(const programs::SystemCall& call);
+  static bool is_splice(const programs::SystemCall& call);  // or one of its kin
 
+  void add_stream(File file, uint32_t stream, Kind kind);
+
+  // A filter sees only a descriptor's number, and any number may become a copy of a forwarded file. So it
+  // holds these calls on every descriptor, and the tracer lets those go that concern none.
+  std::vector<Route> held_routes() const;
   bool holds(const programs::SystemCall& call) const;
+  Streams streams_in(pid_t thread, const programs::SystemCall& call) const;
 
   pid_t pid = 0;
   std::atomic<pid_t> host_pid;
@@ -46,11 +58,17 @@ struct Guest {
   Circle session;
 
   // These do not change once the tracer has started.
-  bool holds_writes = false;
-  bool holds_reads = false;
-  std::set<int> regular_files;  // descriptors
-  std::map<File, uint32_t> streams;
+  uint8_t kinds = 0;
+  std::map<File, std::pair<uint32_t, Kind>> streams;
 };
+
+// Empty if it cannot be read.
+template <class Item>
+std::vector<Item> peek_array(pid_t thread, uint64_t address, uint64_t count) {
+  std::vector<Item> items(std::min<uint64_t>(count, 1 << 20));
+  if (!peek(thread, address, items.data(), items.size() * sizeof(Item))) items.clear();
+  return items;
+}
 
 // In memory that the caller shares with a tracer that it forks afterwards.
 Guest& make_guest();

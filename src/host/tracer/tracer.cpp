@@ -129,7 +129,9 @@ void Tracer::on_notification() {
   if (ioctl(listener_, SECCOMP_IOCTL_NOTIF_RECV, &notice) != 0) return;
   const pid_t thread = notice.pid;
   const seccomp_data& data = notice.data;
-  if (data.arch != AUDIT_ARCH_X86_64 || (data.nr & __X32_SYSCALL_BIT) != 0) {
+  if (own_guest() != nullptr && own_guest()->holds(Guest::native_call_in(notice))) {
+    on_guests_call(notice);
+  } else if (data.arch != AUDIT_ARCH_X86_64 || (data.nr & __X32_SYSCALL_BIT) != 0) {
     on_32_bit_call(notice);
   } else if (data.nr == SYS_arch_prctl) {
     if (!tracees_.contains(thread) && !diversions_.begin(notice)) on_start(thread, data.instruction_pointer);
@@ -144,8 +146,6 @@ void Tracer::on_notification() {
     answer(notice, outside_parent());
   } else if (data.nr == shim::kFollowCall) {
     answer(notice, follow(thread, data.args[0]));
-  } else if (own_guest() != nullptr && own_guest()->holds(call_in(notice))) {
-    on_guests_call(notice);
   } else {
     answer(notice, on_call(thread, call_in(notice), data.instruction_pointer));
   }
@@ -153,19 +153,23 @@ void Tracer::on_notification() {
 
 void Tracer::on_guests_call(const seccomp_notif& notice) {
   const pid_t thread = notice.pid;
-  const programs::SystemCall call = call_in(notice);
+  const programs::SystemCall call = Guest::native_call_in(notice);
   if (call.number == SYS_rt_sigaction) {
     if (sets_interrupting_handler(thread, call.arguments[0], call.arguments[1]))
       attach(thread, kShortSeizePatience);
     return answer(notice, std::nullopt);
   }
-  const auto& streams = own_guest()->streams;
-  if (const auto found = streams.find(identity_of(thread, call.arguments[0])); found != streams.end()) {
-    const Guest::HeldCall held{notice, found->second};
-    if (os::send_packet(runner_, &held, sizeof held, {&listener_, 1})) return;
-  }
+  const Guest::HeldCall held{notice, own_guest()->streams_in(thread, call)};
   const uint64_t address = notice.data.instruction_pointer;
-  answer(notice, is_routed(call, address) ? on_call(thread, call, address) : std::nullopt);
+  const bool goes_to_kernel = held.streams.none() || Guest::is_poll(call);
+  if (goes_to_kernel && notice.data.arch == AUDIT_ARCH_X86_64 && is_routed(call, address)) {
+    if (const std::optional<long> result = on_call(thread, call, address)) return answer(notice, result);
+  }
+  if (held.streams.none()) return answer(notice, std::nullopt);
+  for (pollfd room{runner_, POLLOUT}; !os::send_packet(runner_, &held, sizeof held, {&listener_, 1});
+       poll(&room, 1, -1)) {
+    if (errno != EAGAIN) return answer(notice, -EIO);
+  }
 }
 
 void Tracer::on_32_bit_call(const seccomp_notif& notice) const {

@@ -77,7 +77,7 @@ void StandIns::on_readable(uint64_t number) {
 void StandIns::on_request(Worker& worker, spread::Message& message) {
   if (auto* launch = std::get_if<spread::Launch>(&message)) {
     if (!std::exchange(worker.has_asked, true)) on_launch(worker, std::move(*launch));
-  } else if (std::holds_alternative<spread::Data>(message) || std::holds_alternative<spread::Flow>(message) ||
+  } else if (std::holds_alternative<spread::Flow>(message) ||
              std::holds_alternative<spread::Adopted>(message) ||
              std::holds_alternative<spread::Sync>(message) ||
              std::holds_alternative<spread::FileAnswer>(message)) {

@@ -2,24 +2,12 @@
 
 #include <csignal>
 
-#include "os/proc.h"
-#include "shim/runtime/kernel.h"
+#include "cli/spread/thread_state.h"
 
 namespace keyspan::spread {
 namespace {
 
 constexpr std::chrono::milliseconds kLookInterval{50};
-
-// For the thread or its process.
-shim::SignalSet pending_signals(pid_t thread) {
-  const std::string status = os::read_proc(thread, "status");
-  shim::SignalSet pending = 0;
-  for (const std::string_view label : {"\nSigPnd:", "\nShdPnd:"}) {
-    if (const size_t at = status.find(label); at != std::string::npos)
-      pending |= strtoull(&status[at + label.size()], nullptr, 16);
-  }
-  return pending;
-}
 
 }  // namespace
 
@@ -38,7 +26,7 @@ int OriginCalls::look(bool at_once) {
   if (!at_once && Clock::now() < next_look_) return kLookInterval.count();
   for (auto next = open_.begin(); next != open_.end();) {
     const auto& [number, call] = *next++;
-    const shim::SignalSet pending = pending_signals(call.thread);
+    const shim::SignalSet pending = ThreadState(call.thread).pending();
     if ((pending & shim::signal_bit(SIGKILL)) != 0) {
       interrupt(number);
       on_answer({number, -EINTR});

@@ -3,13 +3,14 @@
 #include <chrono>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "spread/channel.h"
 
 namespace keyspan::spread {
 
-// The runner's open FileCalls and LockCalls. A thread of the worker's waits for each, in a sleep that it
-// cannot leave by itself, and a stopped stand-in or a cut can make that long.
+// The runner's open FileCalls, PipeCalls and LockCalls. A thread of the worker's waits for each, in a sleep
+// that it cannot leave by itself, and a stopped stand-in or a cut can make that long.
 class OriginCalls {
  public:
   using Done = std::function<void(const FileAnswer&)>;
@@ -19,10 +20,16 @@ class OriginCalls {
   // `thread` is 0 if none waits. Returns the call's number.
   template <class Call = FileCall>
   uint64_t ask(pid_t thread, Call call, Done done) {
+    if constexpr (std::is_same_v<Call, FileCall>) {
+      if (call.verb == FileCall::Verb::Write) written_.insert(call.descriptor);
+    }
     call.number = add(thread, std::move(done));
     channel_.send(std::move(call));
     return last_number_;
   }
+
+  // Whether the stand-in's descriptor has been written since this was last asked.
+  bool take_written(int descriptor) { return written_.erase(descriptor) != 0; }
 
   // Has a wait for a lock answered soon.
   void interrupt(uint64_t number) { channel_.send(LockCall{number, LockCall::Verb::Interrupt}); }
@@ -45,6 +52,7 @@ class OriginCalls {
 
   Channel& channel_;
   std::map<uint64_t, Open> open_;
+  std::set<int> written_;
   uint64_t last_number_ = 0;
   Clock::time_point next_look_;
 };

@@ -7,11 +7,13 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include <climits>
 #include <csignal>
+#include <sstream>
 #include <thread>
 
-#include "cli/spread/arguments.h"
 #include "fuse/device.h"
+#include "os/proc.h"
 
 namespace keyspan::spread {
 namespace {
@@ -21,7 +23,7 @@ using fuse::parse;
 using Verb = FileCall::Verb;
 
 constexpr uint64_t kFirstFile = FUSE_ROOT_ID + 1;
-constexpr uint32_t kLargestPiece = Channel::kLargestMessage / 2;
+constexpr uint32_t kLargestPiece = Channel::kLargestPiece;
 constexpr uint16_t kPagesInPiece = 256;  // each buffer of a writev takes at least one
 constexpr size_t kBufferSize = kLargestPiece + FUSE_MIN_READ_BUFFER;
 
@@ -37,15 +39,15 @@ FileCall call_on(uint64_t handle, Verb verb, uint64_t offset = 0, uint64_t size 
 
 // The thread has made a request, so it is asleep or about to be.
 programs::SystemCall call_behind_request(pid_t thread) {
-  std::optional<programs::SystemCall> call;
-  while (!(call = call_of(thread))) std::this_thread::sleep_for(1us);
-  return *call;
-}
-
-// 0 for a call such as sendfile, which Linux does not keep whole either.
-uint64_t size_of_write(pid_t thread) {
-  const programs::SystemCall call = call_behind_request(thread);
-  return is_write(call) ? size_of(buffers_of(thread, call)) : 0;
+  std::string line;
+  while ((line = os::read_proc(thread, "syscall")).starts_with("running")) std::this_thread::sleep_for(1us);
+  std::istringstream words(line);
+  programs::SystemCall call{.number = -1};
+  words >> call.number >> std::hex;
+  for (long& argument : call.arguments) {
+    if (uint64_t value = 0; words >> value) argument = static_cast<long>(value);
+  }
+  return call;
 }
 
 // The request does not say whose lock it is, and its range may count from a stream's offset, which is 0.
@@ -65,6 +67,11 @@ fuse_lk_out as_answer(const struct flock& lock) {
 }
 
 }  // namespace
+
+void signal_if_too_large(const Launch& launch, pid_t thread, int64_t result) {
+  if (result == -EFBIG && launch.rights.limits[RLIMIT_FSIZE].first != RLIM_INFINITY)
+    syscall(SYS_tkill, thread, SIGXFSZ);
+}
 
 RemoteFiles::RemoteFiles(const Launch& launch, OriginCalls& origin)
     : launch_(launch),
@@ -135,8 +142,11 @@ void RemoteFiles::serve_file(const fuse_in_header& header, std::span<const std::
     }
     case FUSE_READ: {
       const auto wanted = parse<fuse_read_in>(body);
+      const bool is_for_mapping = (wanted.read_flags & FUSE_READ_LOCKOWNER) == 0;
       return ask(
-          header, call_on(wanted.fh, Verb::Read, wanted.offset, wanted.size),
+          header,
+          call_on(is_for_mapping ? wanted.fh & ~kInherited : wanted.fh, Verb::Read, wanted.offset,
+                  wanted.size),
           [=, this](const FileAnswer& got) { send(header.unique, 0, std::as_bytes(std::span(got.bytes))); });
     }
     case FUSE_WRITE:
@@ -145,25 +155,20 @@ void RemoteFiles::serve_file(const fuse_in_header& header, std::span<const std::
       return ask(header, call_on(parse<fuse_fsync_in>(body).fh, Verb::Sync));
     case FUSE_GETATTR:
       return describe(header);
-    case FUSE_SETATTR: {
-      const auto change = parse<fuse_setattr_in>(body);
-      if ((~change.valid & (FATTR_SIZE | FATTR_FH)) != 0) return send(header.unique, EPERM);
-      return ask(header, call_on(change.fh, Verb::Truncate, 0, change.size),
-                 [=, this](const FileAnswer&) { describe(header); });
+    case FUSE_SETATTR:
+      return change(header, parse<fuse_setattr_in>(body));
+    case FUSE_FALLOCATE: {
+      const auto wanted = parse<fuse_fallocate_in>(body);
+      FileCall call = call_on(wanted.fh & ~kInherited, Verb::Allocate, wanted.offset, wanted.length);
+      call.flags = static_cast<int32_t>(wanted.mode);
+      return ask(header, call);
     }
     case FUSE_GETLK:
     case FUSE_SETLK:
     case FUSE_SETLKW:
       return lock(header, parse<fuse_lk_in>(body));
-    case FUSE_FLUSH: {
-      const auto closed = parse<fuse_flush_in>(body);
-      if (lockers_.erase({header.nodeid, closed.lock_owner}) == 0) return send(header.unique, 0);
-      const LockCall release{.verb = LockCall::Verb::Release,
-                             .descriptor = static_cast<int32_t>(closed.fh),
-                             .owner = closed.lock_owner};
-      return void(origin_.ask(static_cast<pid_t>(header.pid), release,
-                              [=, this](const FileAnswer&) { send(header.unique, 0); }));
-    }
+    case FUSE_FLUSH:
+      return flush(header, parse<fuse_flush_in>(body));
     case FUSE_IOCTL:
       return send(header.unique, ENOTTY);
     default:
@@ -187,21 +192,49 @@ void RemoteFiles::open(const fuse_in_header& header, int flags) {
 void RemoteFiles::write(const fuse_in_header& header, std::span<const std::byte> body) {
   const auto piece = parse<fuse_write_in>(body);
   const auto thread = static_cast<pid_t>(header.pid);
-  OpenWrite& whole = writes_[header.nodeid];
-  const uint64_t size = whole.left == 0 && piece.size < kPagesInPiece ? piece.size : size_of_write(thread);
-  const bool is_first = whole.left < piece.size || whole.thread != thread || whole.size != size;
-  if (is_first) whole = {thread, size, std::max<uint64_t>(size, piece.size)};
-  FileCall call = call_on(piece.fh, Verb::Write, piece.offset, whole.left);
+  FileCall call = call_on(piece.fh, Verb::Write, piece.offset);
   call.flags = static_cast<int32_t>(piece.flags);
-  call.is_first = is_first;
   call.bytes.assign(reinterpret_cast<const char*>(&body[sizeof piece]), piece.size);
-  whole.left -= piece.size;
   origin_.ask(thread, std::move(call), [=, this](const FileAnswer& got) {
     if (got.result >= 0) return answer(header.unique, fuse_write_out{static_cast<uint32_t>(got.result)});
-    if (got.result == -EFBIG && launch_.rights.limits[RLIMIT_FSIZE].first != RLIM_INFINITY)
-      syscall(SYS_tkill, thread, SIGXFSZ);
+    signal_if_too_large(launch_, thread, got.result);
     send(header.unique, static_cast<int>(-got.result));
   });
+}
+
+// Each request comes from one system call.
+void RemoteFiles::change(const fuse_in_header& header, const fuse_setattr_in& wanted) {
+  const auto has = [&](uint32_t parts) { return (wanted.valid & parts) != 0; };
+  if (!has(FATTR_FH) && header.uid != launch_.rights.uid) return send(header.unique, EPERM);  // as in open()
+  FileCall call{.descriptor =
+                    has(FATTR_FH) ? static_cast<int32_t>(wanted.fh) : any_descriptor(header.nodeid)};
+  if (has(FATTR_SIZE)) {
+    std::tie(call.verb, call.size) = std::pair(Verb::Truncate, wanted.size);
+  } else if (has(FATTR_UID | FATTR_GID)) {
+    return send(header.unique, EPERM);
+  } else if (has(FATTR_MODE)) {
+    std::tie(call.verb, call.flags) = std::pair(Verb::SetMode, wanted.mode);
+  } else {
+    std::array<timespec, 2> times{
+        {{static_cast<time_t>(wanted.atime), has(FATTR_ATIME) ? wanted.atimensec : UTIME_OMIT},
+         {static_cast<time_t>(wanted.mtime), has(FATTR_MTIME) ? wanted.mtimensec : UTIME_OMIT}}};
+    if (has(FATTR_ATIME_NOW)) times[0].tv_nsec = UTIME_NOW;
+    if (has(FATTR_MTIME_NOW)) times[1].tv_nsec = UTIME_NOW;
+    call.verb = Verb::SetTimes;
+    call.bytes.assign(reinterpret_cast<const char*>(times.data()), sizeof times);
+  }
+  ask(header, call, [=, this](const FileAnswer&) { describe(header); });
+}
+
+void RemoteFiles::flush(const fuse_in_header& header, const fuse_flush_in& closed) {
+  const FileCall call = call_on(closed.fh, Verb::Flush);
+  const bool had_locks = lockers_.erase({header.nodeid, closed.lock_owner}) != 0;
+  if (had_locks) {
+    const LockCall release{
+        .verb = LockCall::Verb::Release, .descriptor = call.descriptor, .owner = closed.lock_owner};
+    origin_.ask(0, release, [](const FileAnswer&) {});
+  }
+  origin_.take_written(call.descriptor) || had_locks ? ask(header, call) : send(header.unique, 0);
 }
 
 void RemoteFiles::lock(const fuse_in_header& header, const fuse_lk_in& wanted) {

@@ -12,12 +12,15 @@
 
 namespace keyspan::spread {
 
+// Sends SIGXFSZ if that goes with a write's result.
+void signal_if_too_large(const Launch& launch, pid_t thread, int64_t result);
+
 // A FUSE file system of the runner's, with one file for each regular file that may be forwarded. It keeps
 // nothing: a call returns once the stand-in has made it on the real file.
 //
 // The kernel tells a FUSE server of no seek. So an inherited file is a stream, whose offset is the real
-// file's, and HeldCalls serves the calls that name an offset. One that is opened again, as /dev/stdout, has
-// its own offset as usual.
+// file's, and HeldCalls serves its writes and the calls that name an offset. One that is opened again, as
+// /dev/stdout, has its own offset as usual.
 class RemoteFiles {
  public:
   // Among the inherited file's flags. No file that is opened through /proc can have it.
@@ -42,17 +45,12 @@ class RemoteFiles {
   void disconnect() { device_ = {}; }
 
  private:
-  // The kernel splits a large write, and sends the pieces of one at a time for each file.
-  struct OpenWrite {
-    pid_t thread = 0;
-    uint64_t size = 0;
-    uint64_t left = 0;
-  };
-
   void look_up(uint64_t request, std::string_view name);
   void serve_file(const fuse_in_header& header, std::span<const std::byte> body);
   void open(const fuse_in_header& header, int flags);
   void write(const fuse_in_header& header, std::span<const std::byte> body);
+  void change(const fuse_in_header& header, const fuse_setattr_in& wanted);
+  void flush(const fuse_in_header& header, const fuse_flush_in& closed);
   void lock(const fuse_in_header& header, const fuse_lk_in& wanted);
   void describe(const fuse_in_header& header);
   int any_descriptor(uint64_t node) const;
@@ -72,9 +70,8 @@ class RemoteFiles {
   os::Fd root_;
   std::unique_ptr<std::byte[]> buffer_;
   std::map<uint64_t, std::vector<int>> descriptors_;  // the stand-in's that are open, by node
-  std::map<uint64_t, OpenWrite> writes_;
-  std::map<uint64_t, uint64_t> lock_calls_;          // their numbers, by request
-  std::set<std::pair<uint64_t, uint64_t>> lockers_;  // nodes, and processes that may have record locks there
+  std::map<uint64_t, uint64_t> lock_calls_;           // their numbers, by request
+  std::set<std::pair<uint64_t, uint64_t>> lockers_;   // nodes, and processes that may have record locks there
   bool close_may_unlock_ = false;
 };
 

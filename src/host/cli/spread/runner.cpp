@@ -5,7 +5,6 @@
 #include <grp.h>
 #include <linux/sched.h>
 #include <sched.h>
-#include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
@@ -19,6 +18,7 @@
 #include "abi/spread_marks.h"
 #include "cli/spread/held_calls.h"
 #include "cli/spread/parts.h"
+#include "cli/spread/poller.h"
 #include "cli/spread/remote_files.h"
 #include "os/pidfd.h"
 #include "os/proc.h"
@@ -112,11 +112,12 @@ class Runner {
 
   Channel& channel_;
   Launch& launch_;
-  Streams streams_{channel_, [] { eventfd_write(kReadOutput, 1); }};
+  Poller poller_;
+  LocalPipes pipes_{channel_};
   tracer::Guest& guest_ = tracer::make_guest();
-  Demand demand_{channel_, streams_, guest_};
   OriginCalls origin_{channel_};
-  HeldCalls held_calls_{launch_, origin_, streams_, demand_};
+  PipeCalls pipe_calls_{launch_, origin_, pipes_};
+  HeldCalls held_calls_{launch_, origin_, pipe_calls_};
   std::optional<RemoteFiles> files_;
   bool has_tracer_ = true;
   enter::Admission admission_;
@@ -183,6 +184,7 @@ void Runner::start(const char* run_dir) {
       os::must(syscall(SYS_clone3, &arguments, sizeof arguments), "cannot start a process with its pid");
   if (worker_ == 0) {
     report_ = {};
+    if (files_) files_->disconnect();  // or our copy of the device would keep our own exit waiting
     become_worker(launch_, admission_, tracer_.socket, std::move(pipes), files_ ? files_->folder() : -1,
                   std::move(report));
   }
@@ -203,25 +205,15 @@ std::vector<os::Fd> Runner::forward_files() {
   for (uint32_t stream = 0; stream < launch_.files.size(); ++stream) {
     const OpenFile& file = launch_.files[stream];
     if (file.way == OpenFile::Way::Reopen) continue;
-    if (file.is_regular) {
+    if (file.is_regular()) {
       if (!files_) files_.emplace(launch_, origin_);
       held_calls_.watch(guest_, stream, files_->identity_of(stream));
       continue;
     }
-    std::array<int, 2> ends{};
-    os::must(pipe2(ends.data(), O_CLOEXEC), "cannot make a pipe");
+    const int end = (workers_ends[stream] = pipes_.add(stream, file.is_input())).get();
     // Or else the worker could not open /dev/stdout.
-    os::must(fchown(ends[0], launch_.rights.uid, launch_.rights.gid), "cannot give a pipe to its user");
-    held_calls_.watch(guest_, stream, tracer::identity_of(getpid(), ends[0]));
-    workers_ends[stream] = os::Fd(ends[file.is_input() ? 0 : 1]);
-    if (file.is_input()) {
-      streams_.add_sink(stream, os::Fd(ends[1]));
-      if (file.way == OpenFile::Way::InputOnDemand) demand_.add(stream);
-    } else {
-      epoll_event readable{EPOLLIN};
-      os::must(epoll_ctl(kUnreadOutput, EPOLL_CTL_ADD, ends[0], &readable), "cannot watch a pipe");
-      streams_.add_output(stream, os::Fd(ends[0]));
-    }
+    os::must(fchown(end, launch_.rights.uid, launch_.rights.gid), "cannot give a pipe to its user");
+    held_calls_.watch(guest_, stream, tracer::identity_of(getpid(), end));
   }
   return workers_ends;
 }
@@ -229,26 +221,25 @@ std::vector<os::Fd> Runner::forward_files() {
 void Runner::serve() {
   for (int timeout_ms = -1; !channel_.is_broken(); timeout_ms = look()) {
     // The report is looked at after the calls, so that no output overtakes Started.
-    std::array<pollfd, 5> watched{{{channel_.socket(), channel_.events()},
-                                   {has_tracer_ ? tracer_.socket.get() : -1, POLLIN},
-                                   {files_ ? files_->device() : -1, POLLIN},
-                                   {report_ ? report_.get() : signals_.get(), POLLIN},
-                                   {status_ ? events_.get() : -1, POLLPRI}}};
-    const auto& [agent, held_call, file_call, news, cgroup] = watched;
-    if (channel_.has_message()) timeout_ms = 0;
-    if (report_) {
-      poll(watched.data(), watched.size(), timeout_ms);
-      if (news.revents != 0 && !read_report()) return;
-    } else {
-      streams_.wait(watched, timeout_ms);
-    }
+    std::vector<pollfd> watched{{channel_.socket(), channel_.events()},
+                                {has_tracer_ ? tracer_.socket.get() : -1, POLLIN},
+                                {files_ ? files_->device() : -1, POLLIN},
+                                {report_ ? report_.get() : signals_.get(), POLLIN},
+                                {status_ ? events_.get() : -1, POLLPRI}};
+    const size_t own = watched.size();
+    if (!report_) pipes_.watch(watched);
+    poller_.wait(watched, channel_.has_message() ? 0 : timeout_ms);
+    channel_.flush();
+    const auto [held_call, file_call, news] = std::tie(watched[1], watched[2], watched[3]);
+    if (!report_) pipes_.serve(std::span(watched).subspan(own));
+    if (report_ && news.revents != 0 && !read_report()) return;
     if (held_call.revents != 0) has_tracer_ = held_calls_.serve(held_call.fd);
     if (file_call.revents != 0) files_->serve();
     while (std::optional<Message> message = channel_.receive()) on_message(*message);
     if (report_) continue;
     if (sync_due_) {
       if (files_) files_->catch_up();
-      streams_.catch_up();
+      pipes_.catch_up(false);
       channel_.send(*std::exchange(sync_due_, std::nullopt));
     }
     const bool had_ended = status_.has_value();
@@ -256,8 +247,8 @@ void Runner::serve() {
     if (!status_) continue;
     const bool is_last = !has_processes();
     if (had_ended && !is_last) continue;
-    demand_.end_previews();
-    streams_.read_last_pieces();
+    pipe_calls_.look(true);
+    pipes_.catch_up(true);
     channel_.send(Ended{*status_, is_last});
     if (is_last) return;
   }
@@ -277,8 +268,8 @@ bool Runner::read_report() {
 }
 
 void Runner::on_message(Message& message) {
-  if (const auto* data = std::get_if<Data>(&message); data != nullptr && !demand_.admits(*data)) return;
-  streams_.on_message(message);
+  poller_.note(message);
+  if (const auto* flow = std::get_if<Flow>(&message)) pipes_.on_flow(*flow);
   if (const auto* sync = std::get_if<Sync>(&message)) sync_due_ = *sync;
   if (const auto* adopted = std::get_if<Adopted>(&message)) guest_.parent = adopted->parent;
   if (const auto* answer = std::get_if<FileAnswer>(&message)) origin_.on_answer(*answer);
@@ -291,9 +282,7 @@ void Runner::on_message(Message& message) {
 }
 
 // Gives the sooner of two time-outs for poll, in which -1 is never.
-int Runner::look() {
-  return static_cast<int>(std::min<unsigned>(demand_.look(admission_.cgroup), origin_.look()));
-}
+int Runner::look() { return static_cast<int>(std::min<unsigned>(pipe_calls_.look(), origin_.look())); }
 
 // With the user's rights, except that no worker survives its stand-in.
 int Runner::send_signal(const Signal& signal) const {

@@ -16,9 +16,10 @@
 
 #include "abi/entry_protocol.h"
 #include "cli/spread/parts.h"
+#include "cli/spread/poller.h"
 #include "cli/spread/real_files.h"
 #include "cli/spread/real_locks.h"
-#include "cli/spread/streams.h"
+#include "cli/spread/real_pipes.h"
 #include "os/pidfd.h"
 #include "os/standard_error.h"
 #include "os/unix_socket.h"
@@ -39,16 +40,10 @@ SignalSet set_blocked(SignalSet blocked) {
   return before;
 }
 
-void say(std::string_view program, std::string_view what, int stream = STDERR_FILENO) {
+void say(std::string_view program, std::string_view what) {
   const std::string line = fmt::format("keyspan: {:?} {}\n", program, what);
-  if (os::is_standard_error(stream, syscall)) std::ignore = write(stream, line.data(), line.size());
-}
-
-// Then `keyspan run` has it open too, so nobody waits for the worker to close it.
-bool is_jobs_standard_error(const Launch& launch) {
-  const std::vector<uint64_t> outside = Plan::parse(launch.plan).value_or(Plan{}).outside_files;
-  struct stat file{};
-  return marked(SYS_fstat, STDERR_FILENO, &file) == 0 && std::ranges::count(outside, file.st_ino) != 0;
+  if (os::is_standard_error(STDERR_FILENO, syscall))
+    std::ignore = write(STDERR_FILENO, line.data(), line.size());
 }
 
 [[noreturn]] void end_as(int status) {
@@ -138,13 +133,13 @@ class StandIn {
   const os::Fd signals_{
       static_cast<int>(raw(SYS_signalfd4, -1, &kAllSignals, sizeof kAllSignals, SFD_CLOEXEC | SFD_NONBLOCK))};
   Channel channel_{socket_.get()};
-  Streams streams_{channel_};
+  Poller poller_;
+  RealPipes pipes_{channel_};
   RealFiles files_;
   RealLocks locks_{channel_};
   std::optional<Witness> witness_;
   os::Fd parent_;
-  os::Fd standard_error_;  // for a message after the worker has closed its own
-  bool started_ = false;   // until then signals stay pending, since the worker may yet run here
+  bool started_ = false;  // until then signals stay pending, since the worker may yet run here
   int flushes_due_ = 0;
   uint64_t continues_ = 0;
   int stop_due_ = 0;
@@ -159,11 +154,15 @@ std::string StandIn::run() {
   survey();
   channel_.send(launch_);
   for (;;) {
-    std::array<pollfd, 3> watched{{{socket_.get(), channel_.events()},
-                                   {started_ ? signals_.get() : -1, POLLIN},
-                                   {started_ ? parent_.get() : -1, POLLIN}}};
+    std::vector<pollfd> watched{{socket_.get(), channel_.events()},
+                                {started_ ? signals_.get() : -1, POLLIN},
+                                {started_ ? parent_.get() : -1, POLLIN}};
     if (channel_.is_broken()) watched[0].fd = -1;
-    streams_.wait(watched, started_ && flushes_due_ > 0 ? 0 : locks_.retry());
+    const size_t own = watched.size();
+    pipes_.watch(watched);
+    poller_.wait(watched, started_ && flushes_due_ > 0 ? 0 : locks_.retry());
+    channel_.flush();
+    pipes_.serve(std::span(watched).subspan(own));
     while (std::optional<Message> message = channel_.receive()) {
       if (const auto* refusal = std::get_if<Refused>(&*message)) return refusal->why;
       on_message(*message);
@@ -202,7 +201,9 @@ void StandIn::watch_parent() {
 }
 
 void StandIn::on_message(Message& message) {
-  streams_.on_message(message);
+  poller_.note(message);
+  if (auto* data = std::get_if<Data>(&message)) pipes_.on_data(std::move(*data));
+  if (auto* call = std::get_if<PipeCall>(&message)) channel_.send(pipes_.serve(*call));
   if (std::holds_alternative<Started>(message)) on_started();
   if (std::holds_alternative<Flush>(message)) ++flushes_due_;
   if (std::holds_alternative<Sync>(message)) channel_.send(message);
@@ -219,25 +220,17 @@ void StandIn::on_message(Message& message) {
     status_ = status_.value_or(end->status);
     is_urged_ |= WIFSIGNALED(*status_);
     is_over_ = end->is_last;
-    if (is_over_) streams_.close_sources();
   }
 }
 
 // One descriptor of each is enough, and the worker's close must close them all.
 void StandIn::on_started() {
   started_ = true;
-  if (is_jobs_standard_error(launch_)) standard_error_ = os::Fd(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, 3));
   for (uint32_t stream = 0; stream < launch_.files.size(); ++stream) {
     const OpenFile& file = launch_.files[stream];
     if (file.way == OpenFile::Way::Reopen) continue;
     for (const int copy : std::span(file.descriptors).subspan(1)) close(copy);
-    if (file.is_regular) continue;
-    os::Fd own(file.descriptors[0]);
-    if (file.is_input()) {
-      streams_.add_source(stream, std::move(own), file.way == OpenFile::Way::InputOnDemand);
-    } else {
-      streams_.add_sink(stream, std::move(own));
-    }
+    if (!file.is_regular()) pipes_.add(stream, os::Fd(file.descriptors[0]), file.is_input());
   }
 }
 
@@ -294,15 +287,9 @@ void StandIn::stop_if_due() {
 // yet.
 void StandIn::end_if_due() {
   if (!status_) return;
-  const bool is_done = is_over_ && !streams_.has_unwritten();
+  const bool is_done = is_over_ && !pipes_.has_unwritten();
   if (is_heir_ && is_done) _exit(0);
-  if (is_heir_ || (streams_.has_unwritten() && !is_urged_)) return;
-  const auto fail = [&](const std::string& why) {
-    say(launch_.program, why, standard_error_ ? standard_error_.get() : STDERR_FILENO);
-    if (*status_ == 0) status_ = W_EXITCODE(enter::kExitKeyspanFailed, 0);
-  };
-  if (const int error = files_.finish()) fail(fmt::format("has lost output: {}", strerror(error)));
-  if (streams_.has_spoiled_input()) fail("has taken input that was another reader's");
+  if (is_heir_ || (pipes_.has_unwritten() && !is_urged_)) return;
   witness_.reset();
   if (is_done || fork() != 0) end_as(*status_);
   prctl(PR_SET_NAME, "keyspan-heir");

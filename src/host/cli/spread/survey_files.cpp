@@ -1,11 +1,10 @@
 // Decides how each open file reaches a worker on another node.
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <linux/kcmp.h>
-#include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
-#include <sys/vfs.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -24,11 +23,9 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 using Way = OpenFile::Way;
 
-// The last are Lustre, GPFS, BeeGFS, PanFS, GFS2 and WekaFS.
-constexpr uint32_t kSharedFileSystems[] = {
-    NFS_SUPER_MAGIC,   CEPH_SUPER_MAGIC, CIFS_SUPER_MAGIC, SMB2_SUPER_MAGIC, FUSE_SUPER_MAGIC,
-    OCFS2_SUPER_MAGIC, V9FS_MAGIC,       0x0bd00bd0,       0x47504653,       0x19830326,
-    0xaad7aaea,        0x01161970,       0x18031977};
+// A mount's source names the server or the volume of these. So it does for any type, if it has a colon.
+constexpr std::string_view kClusterTypes[] = {"cifs", "smb3",   "ocfs2", "9p",     "virtiofs",
+                                              "gpfs", "beegfs", "gfs2",  "wekafs", "ceph"};
 
 // A parent closes its copy of a child's file soon after the fork. The waits for that add up to twice this.
 constexpr auto kLongestWaitForClose = 128ms;
@@ -40,10 +37,22 @@ struct stat status_of(int file) {
   return status;
 }
 
-uint32_t file_system_of(int file) {
-  struct statfs system{};
-  os::must(fstatfs(file, &system), "cannot examine a file system");
-  return system.f_type;
+// The type and source of the file's mount, if they mean the same on every machine.
+std::optional<std::string> network_name_of(dev_t device) {
+  const std::string number = fmt::format("{}:{}", major(device), minor(device));
+  static const std::string table = os::read_proc(getpid(), "mountinfo");
+  for (const absl::string_view line : absl::StrSplit(table, '\n', absl::SkipEmpty())) {
+    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
+    if (fields.at(2) != number) continue;
+    const std::string& type = fields.at(fields.size() - 3);
+    const std::string& source = fields.at(fields.size() - 2);
+    const bool names_server = source.find(':') != std::string::npos && !source.starts_with('/') &&
+                              !source.starts_with("localhost") && !source.starts_with("127.") &&
+                              !source.starts_with("[::1]");
+    if (names_server || std::ranges::count(kClusterTypes, type) != 0)
+      return fmt::format("{} {}", type, source);
+  }
+  return std::nullopt;
 }
 
 long compare(int own, pid_t process, int theirs) {
@@ -62,13 +71,13 @@ bool holds(pid_t process, int file) {
                              [&](int theirs) { return compare(file, process, theirs) == 0; });
 }
 
-// Whether another process has the same open file, and so the same offset or the same unread bytes.
-bool is_shared(int file, const Plan& plan, bool is_patient) {
+// Whether another process is seen to have the same open file. It can miss one, so false proves nothing.
+bool is_shared(int file, const Plan& plan) {
   if (std::ranges::count(plan.outside_files, status_of(file).st_ino) != 0) return true;
   auto pause = 1ms;
   const auto keeps = [&](pid_t process) {
     for (; process != getpid() && holds(process, file); pause *= 2) {
-      if (!is_patient || pause > kLongestWaitForClose) return true;
+      if (pause > kLongestWaitForClose) return true;
       std::this_thread::sleep_for(pause);
     }
     return false;
@@ -94,45 +103,42 @@ bool is_standard_output(const OpenFile& file) {
   return std::ranges::any_of(file.descriptors, [](int number) { return number == 1 || number == 2; });
 }
 
+// Nothing can prove that no other process has the same offset. So a regular file is opened again only on the
+// user's word, and only under the same kernel, since two machines' caches overwrite each other.
 Way way_of_file(const OpenFile& file, const struct stat& status, const Plan& plan) {
   const int number = file.descriptors[0];
-  const bool only_writes = (file.flags & O_ACCMODE) == O_WRONLY;
-  const bool is_log = is_standard_output(file) && number != 0 && (file.flags & O_ACCMODE) != O_RDONLY;
+  const int mode = file.flags & O_ACCMODE;
   if (os::read_proc(getpid(), fmt::format("fdinfo/{}", number)).find("\nlock:") != std::string::npos)
     refuse(file, "a locked file");
-  if (only_writes && (file.flags & O_APPEND) != 0) {
-    // Appends from two clients of NFS overwrite each other.
-    return file_system_of(number) == NFS_SUPER_MAGIC ? Way::Output : Way::ReopenOrOutput;
-  }
-  if (is_log) return is_shared(number, plan, true) ? Way::Output : Way::ReopenOrOutput;
+  const bool is_log = (is_standard_output(file) && number != 0 && mode != O_RDONLY) ||
+                      (mode == O_WRONLY && (file.flags & O_APPEND) != 0);
+  if (is_log || (mode == O_WRONLY && !plan.loose_files)) return Way::File;
+  // These may be meant as shared memory, which a forwarded file cannot be.
   if (status.st_nlink == 0) refuse(file, "a file that has no name");
-  if ((file.flags & O_PATH) != 0 || plan.loose_files || !is_shared(number, plan, true)) return Way::Reopen;
-  refuse(file,
-         fmt::format("{:?}, whose offset it shares with another process. If it need not, add --loose-files",
-                     file.path));
+  if ((file.flags & O_PATH) != 0 || file.path.starts_with("/dev/shm/")) return Way::Reopen;
+  if (!plan.loose_files && is_shared(number, plan)) {
+    refuse(file,
+           fmt::format("{:?}, whose offset it shares with another process. If it need not, add --loose-files",
+                       file.path));
+  }
+  if (S_ISDIR(status.st_mode)) return Way::Reopen;
+  return plan.loose_files && !file.id.is_on_network ? Way::LooseFile : Way::File;
 }
 
-Way way_of_pipe(const OpenFile& file, const std::vector<OpenFile>& all, const Plan& plan) {
+Way way_of_pipe(const OpenFile& file) {
+  if (file.path.starts_with('/')) refuse(file, "a named pipe");
   if ((file.flags & O_DIRECT) != 0) refuse(file, "a pipe in packet mode");
-  if ((file.flags & O_ACCMODE) == O_RDWR) refuse(file, "both ends of a named pipe");
-  if ((file.flags & O_ACCMODE) == O_WRONLY) return Way::Output;
-  // Many a worker keeps the end of its pipe that is its master's, or its master's input, and never reads it.
-  const bool is_left_over =
-      file.descriptors[0] == STDIN_FILENO || std::ranges::count(all, file.path, &OpenFile::path) > 1;
-  const bool has_name = file.path.starts_with('/');
-  if (!has_name &&
-      !is_shared(file.descriptors[0], plan, file.descriptors[0] == STDIN_FILENO || !is_left_over))
-    return Way::Input;
-  if (!plan.loose_files && (!is_left_over || (file.flags & O_NONBLOCK) != 0))
-    refuse(file, "a pipe that other processes may read too. If it never polls it, add --loose-files");
-  return Way::InputOnDemand;
+  if ((file.flags & O_ACCMODE) == O_RDWR) refuse(file, "both ends of a pipe");
+  return (file.flags & O_ACCMODE) == O_WRONLY ? Way::Output : Way::Input;
 }
 
 // A terminal or a socket is one open file for both directions.
 void add_two_way(OpenFile file, std::vector<OpenFile>& files) {
   if (file.descriptors[0] == STDIN_FILENO) {
-    files.push_back(
-        {.way = Way::InputOnDemand, .descriptors = {STDIN_FILENO}, .is_terminal = file.is_terminal});
+    files.push_back({.way = Way::Input,
+                     .descriptors = {STDIN_FILENO},
+                     .flags = file.flags,
+                     .is_terminal = file.is_terminal});
     file.descriptors.erase(file.descriptors.begin());
   }
   file.way = Way::Output;
@@ -166,16 +172,14 @@ FileId id_of(int file) {
   static std::string boot;
   if (boot.empty()) std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
   const struct stat status = status_of(file);
-  const uint32_t type = file_system_of(file);
-  const bool may_be_shared = std::ranges::count(kSharedFileSystems, type) != 0;
-  return {may_be_shared ? std::to_string(type) : fmt::format("{} {}", boot, status.st_dev), status.st_ino};
+  const std::optional<std::string> name = network_name_of(status.st_dev);
+  return {name.value_or(fmt::format("{} {}", boot, status.st_dev)), status.st_ino, name.has_value()};
 }
 
 std::vector<OpenFile> survey_files(const Plan& plan) {
   if (compare(-1, getpid(), -1) != -EBADF) throw std::runtime_error("the kernel refuses kcmp");
-  const std::vector<OpenFile> found = list_files();
   std::vector<OpenFile> files;
-  for (OpenFile file : found) {
+  for (OpenFile file : list_files()) {
     const int number = file.descriptors[0];
     const struct stat status = status_of(number);
     // sshd and systemd give a job sockets as its standard streams.
@@ -186,12 +190,10 @@ std::vector<OpenFile> survey_files(const Plan& plan) {
       file.id = {};
     } else if (S_ISREG(status.st_mode) || S_ISDIR(status.st_mode)) {
       file.way = way_of_file(file, status, plan);
-      if (file.way == Way::Output && (file.flags & O_DIRECT) != 0)
-        refuse(file, "shared, and open for direct I/O");
-      file.is_regular = S_ISREG(status.st_mode);
+      if (file.is_regular() && (file.flags & O_DIRECT) != 0) refuse(file, "open for direct I/O");
       file.offset = lseek(number, 0, SEEK_CUR);
     } else if (S_ISFIFO(status.st_mode)) {
-      file.way = way_of_pipe(file, found, plan);
+      file.way = way_of_pipe(file);
     } else if (file.descriptors.back() <= STDERR_FILENO && (is_jobs_socket || isatty(number) != 0)) {
       file.is_terminal = !is_jobs_socket;
       add_two_way(std::move(file), files);

@@ -74,9 +74,11 @@ void find_folder_and_program(const Launch& launch) {
 }
 
 os::Fd open_file(const OpenFile& file, uint32_t stream, os::Fd pipe, int remote_files) {
-  // Root may have opened a log for a job that then changed its user.
+  // Root may have opened it for a job that then changed its user.
+  const int mode = file.flags & O_ACCMODE;
+  const int rights = (mode != O_WRONLY ? R_OK : 0) | (mode != O_RDONLY ? W_OK : 0);
   const bool reopens =
-      file.way == Way::Reopen || (file.way == Way::ReopenOrOutput && access(file.path.c_str(), W_OK) == 0);
+      file.way == Way::Reopen || (file.way == Way::LooseFile && access(file.path.c_str(), rights) == 0);
   if (reopens && is_at(file.path, file.id)) {
     const int flags = (file.flags & ~(O_CREAT | O_TRUNC)) | O_CLOEXEC | O_NOCTTY;
     os::Fd reopened(os::must(shim::to_libc(shim::marked(SYS_open, file.path.c_str(), flags)),
@@ -86,7 +88,7 @@ os::Fd open_file(const OpenFile& file, uint32_t stream, os::Fd pipe, int remote_
   }
   if (file.way == Way::Reopen)
     throw std::runtime_error(fmt::format("the open file {:?} is not shared", file.path));
-  if (file.is_regular) {
+  if (file.is_regular()) {
     const int flags =
         (file.flags & (O_ACCMODE | O_APPEND | O_NONBLOCK | O_SYNC)) | O_CLOEXEC | RemoteFiles::kInheritedMark;
     const long opened = shim::marked(SYS_openat, remote_files, RemoteFiles::name_of(stream).c_str(), flags);

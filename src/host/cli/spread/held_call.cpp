@@ -1,0 +1,91 @@
+#include "cli/spread/held_call.h"
+
+#include <linux/audit.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+#include <climits>
+
+#include "tracer/filter.h"
+#include "tracer/guest.h"
+
+namespace keyspan::spread {
+namespace {
+
+constexpr uint64_t kLargestTransfer = 0x7fff'f000;  // Linux's
+
+bool is_among(long number, std::initializer_list<long> numbers) {
+  return std::ranges::count(numbers, number) != 0;
+}
+
+template <class Word>
+std::vector<iovec> read_buffers(pid_t thread, uint64_t address, uint64_t count) {
+  std::vector<iovec> buffers;
+  for (const auto& [start, size] : tracer::peek_array<std::array<Word, 2>>(thread, address, count))
+    buffers.push_back({reinterpret_cast<void*>(uintptr_t{start}), size});
+  return buffers;
+}
+
+}  // namespace
+
+HeldCall::HeldCall(int listener, const seccomp_notif& notice)
+    : SystemCall(tracer::Guest::native_call_in(notice)), listener_(listener), notice_(notice) {
+  if (is_among(number, {SYS_read, SYS_pread64, SYS_write, SYS_pwrite64})) {
+    buffers_ = {{reinterpret_cast<void*>(arguments[1]), static_cast<size_t>(arguments[2])}};
+  } else if ((is_read() || is_write()) && static_cast<uint64_t>(arguments[2]) <= IOV_MAX) {
+    const auto read = notice.data.arch == AUDIT_ARCH_X86_64 ? read_buffers<uint64_t> : read_buffers<uint32_t>;
+    buffers_ = read(thread(), arguments[1], arguments[2]);
+  }
+  for (const iovec& buffer : buffers_)
+    size_ = std::min(size_ + std::min(buffer.iov_len, kLargestTransfer), kLargestTransfer);
+}
+
+bool HeldCall::is_alive() const { return ioctl(listener_, SECCOMP_IOCTL_NOTIF_ID_VALID, &notice_.id) == 0; }
+
+void HeldCall::answer(std::optional<long> result) const { tracer::answer(listener_, notice_, result); }
+
+bool HeldCall::is_read() const {
+  return is_among(number, {SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2});
+}
+
+bool HeldCall::is_write() const {
+  return is_among(number, {SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2});
+}
+
+std::optional<int64_t> HeldCall::offset() const {
+  const bool has_one = is_among(number, {SYS_pread64, SYS_preadv, SYS_pwrite64, SYS_pwritev}) ||
+                       (is_among(number, {SYS_preadv2, SYS_pwritev2}) && arguments[3] != -1);
+  return has_one ? std::optional(arguments[3]) : std::nullopt;
+}
+
+bool HeldCall::has_flag(int flag) const {
+  return is_among(number, {SYS_preadv2, SYS_pwritev2}) && (arguments[5] & flag) != 0;
+}
+
+int64_t HeldCall::copy_from_caller(int64_t skipped, int64_t most, std::string& bytes) const {
+  bytes.resize(most);
+  const int64_t size = copy(process_vm_readv, skipped, bytes);
+  bytes.resize(std::max<int64_t>(size, 0));
+  return size;
+}
+
+int64_t HeldCall::copy_to_caller(int64_t skipped, std::string_view bytes) const {
+  return copy(process_vm_writev, skipped, bytes);
+}
+
+int64_t HeldCall::copy(decltype(process_vm_readv) call, uint64_t skipped, std::string_view bytes) const {
+  std::vector<iovec> theirs;
+  for (uint64_t room = bytes.size(); const iovec& buffer : buffers_) {
+    const uint64_t start = std::min(skipped, buffer.iov_len);
+    const uint64_t size = std::min(room, buffer.iov_len - start);
+    if (size != 0) theirs.push_back({static_cast<char*>(buffer.iov_base) + start, size});
+    skipped -= start;
+    room -= size;
+  }
+  if (!is_alive()) return -ESRCH;
+  const iovec ours{const_cast<char*>(bytes.data()), bytes.size()};
+  const ssize_t size = call(thread(), &ours, 1, theirs.data(), theirs.size(), 0);
+  return size < 0 ? -errno : size;
+}
+
+}  // namespace keyspan::spread

@@ -1,0 +1,143 @@
+#include "cli/spread/pipe_calls.h"
+
+#include <csignal>
+
+#include "cli/spread/thread_state.h"
+#include "os/ptrace.h"
+
+namespace keyspan::spread {
+namespace {
+
+using shim::signal_bit;
+using Verb = PipeCall::Verb;
+
+// Nothing tells a filter's listener of a signal.
+constexpr std::chrono::milliseconds kLookInterval{8};
+
+constexpr int64_t kUsualPipeSize = 64 << 10;
+
+constexpr shim::SignalSet kIgnoredByDefault =
+    signal_bit(SIGCHLD) | signal_bit(SIGCONT) | signal_bit(SIGURG) | signal_bit(SIGWINCH);
+
+bool may_wait(const HeldCall& call) {
+  return !call.has_flag(RWF_NOWAIT) &&
+         (os::flags_of(call.thread(), static_cast<int>(call.arguments[0])) & O_NONBLOCK) == 0;
+}
+
+}  // namespace
+
+void PipeCalls::serve(const HeldCall& call, uint32_t stream) {
+  if (call.number == SYS_ioctl || call.number == SYS_fcntl) return control(call, stream);
+  // The local pipe has Linux's answer to these.
+  if (call.size() == 0 || call.offset() || call.is_read() != launch_.files[stream].is_input())
+    return call.answer();
+  pipes_.begin_call(stream);
+  queues_[stream].transfers.push_back({call});
+  advance(stream);
+}
+
+void PipeCalls::control(const HeldCall& call, uint32_t stream) {
+  const Verb verb = call.number == SYS_ioctl                              ? Verb::CountUnread
+                    : static_cast<int>(call.arguments[1]) == F_SETPIPE_SZ ? Verb::SetSize
+                                                                          : Verb::GetSize;
+  const PipeCall made{.verb = verb, .stream = stream, .size = static_cast<uint32_t>(call.arguments[2])};
+  origin_.ask(call.thread(), made, [=](const FileAnswer& got) {
+    if (verb != Verb::CountUnread || got.result < 0) return call.answer(got.result);
+    const auto count = static_cast<int>(got.result);
+    call.answer(call.is_alive() && tracer::poke(call.thread(), call.arguments[2], &count, sizeof count)
+                    ? 0
+                    : -EFAULT);
+  });
+}
+
+void PipeCalls::serve_poll(const HeldCall& call, tracer::Guest::Streams streams) {
+  for (uint32_t stream = 0; streams.any(); ++stream) {
+    if (!streams[stream]) continue;
+    origin_.ask(call.thread(), PipeCall{.verb = Verb::Poll, .stream = stream},
+                [call, is_last = streams.reset(stream).none()](const FileAnswer&) {
+                  if (is_last) call.answer();
+                });
+  }
+}
+
+int PipeCalls::look(bool at_once) {
+  const bool is_due = at_once || Clock::now() >= next_look_;
+  if (is_due) next_look_ = Clock::now() + kLookInterval;
+  bool any_waits = false;
+  for (auto& [stream, queue] : queues_) {
+    if (is_due) queue.transfers.remove_if(std::bind_front(&PipeCalls::end_if_interrupted, this, stream));
+    advance(stream);
+    any_waits |= !queue.transfers.empty();
+  }
+  return any_waits ? static_cast<int>(kLookInterval.count()) : -1;
+}
+
+void PipeCalls::advance(uint32_t stream) {
+  for (Queue& queue = queues_[stream]; !queue.is_busy;) {
+    const auto next = std::ranges::find_if(
+        queue.transfers, [&](const Transfer& each) { return !each.waits || pipes_.may_be_ready(stream); });
+    if (next == queue.transfers.end()) return;
+    const Transfer transfer = std::move(*next);
+    queue.transfers.erase(next);
+    if (!end_if_interrupted(stream, transfer)) attempt(stream, transfer);
+  }
+}
+
+void PipeCalls::attempt(uint32_t stream, const Transfer& transfer) {
+  const HeldCall& call = transfer.call;
+  const int64_t left = call.size() - transfer.done;
+  PipeCall made{.verb = call.is_read() ? Verb::Read : Verb::Write, .stream = stream};
+  const int64_t size =
+      std::min(left, transfer.waits && call.is_write() ? kUsualPipeSize : Channel::kLargestPiece);
+  made.size = size;
+  if (!call.is_alive() || (call.is_write() && call.copy_from_caller(transfer.done, size, made.bytes) <= 0))
+    return end(stream, transfer, -EFAULT);
+  made.may_stop = launch_.files[stream].is_terminal && (ThreadState(call.thread()).unheeded() &
+                                                        signal_bit(call.is_read() ? SIGTTIN : SIGTTOU)) == 0;
+  queues_[stream].is_busy = true;
+  origin_.ask(call.thread(), std::move(made), [=, this](const FileAnswer& got) {
+    queues_[stream].is_busy = false;
+    const bool has_bytes = transfer.call.is_read() && got.result > 0;
+    on_result(stream, transfer, size,
+              has_bytes ? transfer.call.copy_to_caller(transfer.done, got.bytes) : got.result);
+    advance(stream);
+  });
+}
+
+void PipeCalls::on_result(uint32_t stream, Transfer transfer, int64_t asked, int64_t result) {
+  const HeldCall& call = transfer.call;
+  if (result == -EPIPE && call.is_write()) {
+    // The local pipe is broken by now, so a call that goes on to it gets the kernel's own signal.
+    if (transfer.done != 0 && call.is_alive()) syscall(SYS_tkill, call.thread(), SIGPIPE);
+    return end(stream, transfer, std::nullopt);
+  }
+  if (result <= 0 && result != -EAGAIN) return end(stream, transfer, result);
+  transfer.done += std::clamp<int64_t>(result, 0, asked);
+  transfer.waits = result < asked;
+  const bool has_input = call.is_read() && transfer.done != 0;
+  if (transfer.done == call.size() || (transfer.waits && (has_input || !may_wait(call))))
+    return end(stream, transfer, -EAGAIN);
+  queues_[stream].transfers.push_front(std::move(transfer));
+}
+
+// A thread that the filter holds sleeps lightly until something interrupts it, and deeply from then on. Only
+// the thread itself clears that interruption. So the kernel is sure to turn this answer into a restart or
+// EINTR, just as for a pipe of its own.
+bool PipeCalls::end_if_interrupted(uint32_t stream, const Transfer& transfer) {
+  if (!transfer.waits) return false;
+  if (const ThreadState thread(transfer.call.thread()); transfer.call.is_alive()) {
+    const shim::SignalSet due =
+        thread.pending() & ~thread.unheeded() & (thread.handled() | ~kIgnoredByDefault);
+    // A freeze interrupts too, but must not cut a write short.
+    if (!thread.sleeps_deeply() || (transfer.done != 0 && due == 0)) return false;
+  }
+  end(stream, transfer, os::kRestartIfAsked);
+  return true;
+}
+
+void PipeCalls::end(uint32_t stream, const Transfer& transfer, std::optional<long> otherwise) {
+  transfer.call.answer(transfer.done != 0 ? transfer.done : otherwise);
+  pipes_.end_call(stream);
+}
+
+}  // namespace keyspan::spread

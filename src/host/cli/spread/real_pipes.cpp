@@ -1,0 +1,130 @@
+#include "cli/spread/real_pipes.h"
+
+#include <fcntl.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+
+#include "cli/spread/without_waiting.h"
+#include "shim/runtime/kernel.h"
+
+namespace keyspan::spread {
+namespace {
+
+using shim::marked;
+using Verb = PipeCall::Verb;
+
+constexpr uint32_t kReportedAtATime = 16 << 10;
+
+}  // namespace
+
+void RealPipes::add(uint32_t stream, os::Fd file, bool is_input) {
+  pipes_[stream] = is_input ? Pipe{std::move(file), POLLIN} : Pipe{std::move(file), POLLOUT, POLLOUT};
+}
+
+FileAnswer RealPipes::serve(PipeCall& call) {
+  FileAnswer answer{call.number};
+  answer.result = run(call, answer.bytes);
+  return answer;
+}
+
+int64_t RealPipes::run(PipeCall& call, std::string& bytes) {
+  const int file = pipes_.at(call.stream).file.get();
+  switch (call.verb) {
+    case Verb::Read: {
+      bytes.resize(call.size);
+      const int64_t result = transfer(call, bytes);
+      bytes.resize(std::max<int64_t>(result, 0));
+      return result;
+    }
+    case Verb::Write:
+      return transfer(call, call.bytes);
+    case Verb::Poll:
+      look(call.stream);
+      return 0;
+    case Verb::CountUnread: {
+      int count = 0;
+      const long result = marked(SYS_ioctl, file, FIONREAD, &count);
+      return result < 0 ? result : count;
+    }
+    case Verb::GetSize:
+      return marked(SYS_fcntl, file, F_GETPIPE_SZ);
+    case Verb::SetSize:
+      return marked(SYS_fcntl, file, F_SETPIPE_SZ, call.size);
+  }
+  return -EINVAL;
+}
+
+int64_t RealPipes::transfer(const PipeCall& call, std::string& bytes) {
+  const Pipe& pipe = pipes_.at(call.stream);
+  const int64_t result = pipe.late.empty()
+                             ? move_without_waiting(pipe.file.get(), pipe.direction, bytes, call.may_stop)
+                             : -EAGAIN;
+  if (result == -EPIPE) {
+    tell(call.stream, POLLERR);
+  } else if (result < std::ssize(bytes)) {
+    tell(call.stream, result == -EAGAIN ? 0 : pipe.told & ~pipe.direction);
+  }
+  return result;
+}
+
+void RealPipes::on_data(Data data) {
+  const uint32_t stream = data.stream;
+  pipes_.at(stream).late.push_back(std::move(data));
+  write_late_output(stream);
+}
+
+void RealPipes::write_late_output(uint32_t stream) {
+  Pipe& pipe = pipes_.at(stream);
+  while (!pipe.late.empty()) {
+    std::string& piece = pipe.late.front().bytes;
+    if (piece.empty()) {
+      pipe.file = {};
+      return pipe.late.clear();
+    }
+    const int64_t result = move_without_waiting(pipe.file.get(), POLLOUT, piece, false);
+    if (result == -EAGAIN) break;
+    if (result < 0) tell(stream, POLLERR);
+    const size_t gone = result < 0 ? piece.size() : result;
+    pipe.unreported += gone;
+    if (!piece.erase(0, gone).empty()) continue;
+    pipe.unreported += pipe.late.front().cost();
+    pipe.late.pop_front();
+  }
+  tell(stream, pipe.told);
+}
+
+void RealPipes::watch(std::vector<pollfd>& watched) const {
+  for (const auto& [stream, pipe] : pipes_) {
+    const uint32_t known = pipe.late.empty() ? pipe.told : 0;
+    watched.push_back({(known & (POLLHUP | POLLERR)) != 0 ? -1 : pipe.file.get(),
+                       static_cast<short>(pipe.direction & ~known)});
+  }
+}
+
+void RealPipes::serve(std::span<const pollfd> polled) {
+  for (auto entry = polled.begin(); const auto& [stream, pipe] : pipes_) {
+    if (entry++->revents == 0) continue;
+    write_late_output(stream);
+    if (pipe.late.empty()) look(stream);
+  }
+}
+
+void RealPipes::look(uint32_t stream) {
+  const Pipe& pipe = pipes_.at(stream);
+  pollfd state{pipe.file.get(), pipe.direction};
+  if (pipe.late.empty()) poll(&state, 1, 0);
+  tell(stream, state.revents);
+}
+
+void RealPipes::tell(uint32_t stream, uint32_t events) {
+  Pipe& pipe = pipes_.at(stream);
+  if (std::exchange(pipe.told, events) != events || pipe.unreported >= kReportedAtATime)
+    channel_.send(Flow{stream, events, std::exchange(pipe.unreported, 0)});
+}
+
+bool RealPipes::has_unwritten() const {
+  return std::ranges::any_of(pipes_, [](const auto& entry) { return !entry.second.late.empty(); });
+}
+
+}  // namespace keyspan::spread

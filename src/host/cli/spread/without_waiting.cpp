@@ -1,0 +1,83 @@
+#include "cli/spread/without_waiting.h"
+
+#include <poll.h>
+#include <sys/time.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+
+#include "shim/runtime/kernel.h"
+
+namespace keyspan::spread {
+namespace {
+
+std::array<siginfo_t, NSIG> caught;
+
+// While it lasts, the signal interrupts calls. Unless it was our own alarm, it is pending again afterwards.
+class Interruption {
+ public:
+  explicit Interruption(int signal) : signal_(signal) {
+    struct sigaction action{};
+    action.sa_flags = SA_SIGINFO;
+    action.sa_sigaction = [](int number, siginfo_t* info, void*) {
+      if (number != SIGALRM || info->si_code != SI_KERNEL) caught[number] = *info;
+    };
+    sigaction(signal, &action, nullptr);
+    caught[signal] = {};
+    mask(SIG_UNBLOCK);
+  }
+  Interruption(const Interruption&) = delete;
+  ~Interruption() {
+    mask(SIG_BLOCK);
+    if (caught[signal_].si_signo != 0) shim::marked(SYS_rt_sigqueueinfo, getpid(), signal_, &caught[signal_]);
+  }
+
+ private:
+  void mask(int how) const {
+    const shim::SignalSet only = shim::signal_bit(signal_);
+    shim::raw(SYS_rt_sigprocmask, how, &only, nullptr, sizeof only);
+  }
+
+  int signal_;
+};
+
+// While it lasts, no call sleeps for long.
+class Deadline {
+ public:
+  Deadline() { repeat({.tv_usec = 5000}); }
+  Deadline(const Deadline&) = delete;
+  ~Deadline() { repeat({}); }
+
+ private:
+  static void repeat(timeval interval) {
+    const itimerval timer{interval, interval};
+    setitimer(ITIMER_REAL, &timer, nullptr);
+  }
+
+  Interruption alarm_{SIGALRM};
+};
+
+}  // namespace
+
+int64_t move_without_waiting(int file, short direction, std::span<char> bytes, bool may_stop) {
+  const auto move = [&](int flags) -> int64_t {
+    const iovec part{bytes.data(), bytes.size()};
+    const ssize_t moved = (direction == POLLIN ? preadv2 : pwritev2)(file, &part, 1, -1, flags);
+    return moved >= 0 ? moved : errno == EINTR ? -EAGAIN : -errno;
+  };
+  if (may_stop) {  // a terminal checks even a call for no bytes
+    const Interruption stop(direction == POLLIN ? SIGTTIN : SIGTTOU);
+    const Deadline deadline;
+    const long result = shim::marked(direction == POLLIN ? SYS_read : SYS_write, file, bytes.data(), 0);
+    if (result < 0) return result == -EINTR ? -EAGAIN : result;
+  }
+  if (const int64_t result = move(RWF_NOWAIT); result != -EOPNOTSUPP) return result;
+  // Terminals lack that flag, and so do pipes that were opened by a path. Another process may get in between.
+  if (pollfd ready{file, direction}; poll(&ready, 1, 0) <= 0) return -EAGAIN;
+  const Deadline deadline;
+  return move(0);
+}
+
+}  // namespace keyspan::spread

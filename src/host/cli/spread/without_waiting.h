@@ -1,0 +1,14 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+namespace keyspan::spread {
+
+// Reads for POLLIN or writes for POLLOUT, and gives a count or -errno. The file's flags are shared with other
+// processes, so O_NONBLOCK is not ours to set. The caller must have every signal blocked.
+//
+// With `may_stop`, a terminal sends a background group its signal, and the result is -EAGAIN.
+int64_t move_without_waiting(int file, short direction, std::span<char> bytes, bool may_stop);
+
+}  // namespace keyspan::spread

@@ -1,0 +1,108 @@
+"""A worker's files and folder are the very ones that it inherited."""
+
+import contextlib
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from jobs import SpreadCluster, agree, master, places
+from localcluster import BIN, eventually, run_checked
+
+
+@contextlib.contextmanager
+def mounted(place, store, source, *prefix):
+    """Gives the pid of a file_client.py."""
+    for each in (place, store):
+        each.mkdir(exist_ok=True)
+    command = [*prefix, sys.executable, Path(__file__).with_name("file_client.py"), place, store, source]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as client:
+        try:
+            assert client.stdout and client.stdout.readline()
+            yield client.pid
+        finally:
+            subprocess.run(["nsenter", "--mount", f"--target={client.pid}", "umount", "--lazy", place])
+            client.kill()
+
+
+def test_a_holder_that_cannot_be_seen_shares_the_offset(cluster, folder):
+    """The other copy is on its way through a socket."""
+    agree(cluster, folder, """
+        import socket
+        ours, theirs = socket.socketpair()
+        for number, mode, code in ((1, os.O_WRONLY | os.O_CREAT, "say('result')"), (9, os.O_RDWR, "os.write(9, b'RE')"), (0, 0, "say(os.read(0, 4))")):
+            def prepare():
+                file = os.open("log", mode); socket.send_fds(ours, [b"."], [file]); os.dup2(file, number)
+            wait(start(code, prepare))
+            say(os.lseek(socket.recv_fds(theirs, 1, 1)[1][0], 0, 1)); os.closerange(theirs.fileno() + 1, 99)
+    """)
+
+
+def test_a_workers_own_file_takes_the_usual_calls(cluster, folder):
+    agree(cluster, folder, """
+        with open("data", "wb") as file: file.write(bytes(range(250)) * 40)
+        wait(start('''
+        import mmap
+        say(os.read(9, 3), mmap.mmap(9, 0, mmap.MAP_PRIVATE)[5000:5003], os.read(9, 3))
+        say(libc.fallocate(9, 0, 0, 20000), os.fchmod(9, 0o604), os.utime(9, ns=(5, 7)))
+        ''', lambda: os.dup2(os.open("data", os.O_RDWR), 9)))
+        file = os.stat("data"); say(file.st_size, file.st_mode, file.st_mtime_ns); os.remove("data")
+    """)
+
+
+def test_many_threads_write_at_once(cluster, folder):
+    agree(cluster, folder, """
+        log = os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+        say(wait(start('''
+        import threading
+        line = threading.Barrier(40)
+        for each in range(40):
+            threading.Thread(target=lambda at, text: (line.wait(), os.pwrite(2, text, at * 600000)), args=(each, bytes([each]) * 600000)).start()
+        ''', lambda: os.dup2(log, 2)))); os.system("cksum log")
+    """)
+
+
+def test_a_large_write_counts_only_what_was_written(cluster, folder):
+    agree(cluster, folder, """
+        import resource
+        log = os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+        say(wait(start("say(os.write(2, bytes(3000000)))", lambda: (os.dup2(log, 2), resource.setrlimit(resource.RLIMIT_FSIZE, (700000,) * 2)))))
+    """)
+
+
+def test_a_close_gives_the_servers_error(cluster, folder):
+    with mounted(folder / "share", folder / "store", "server:/store"):
+        agree(cluster, folder, """
+            log = os.open("share/full", os.O_WRONLY | os.O_CREAT)
+            wait(start("say(libc.close(os.dup(2)), os.write(2, b'x'), libc.close(2), ctypes.get_errno())", lambda: os.dup2(log, 2)))
+        """)
+
+
+def test_a_worker_that_cannot_start_elsewhere_comes_home_with_its_log(cluster, folder):
+    done = cluster.job(master("""
+        os.mkdir("other"); os.system("ln -sf /bin/sh /dev/shm/sh; printf '#!/dev/shm/sh\\necho ran' >other/worker; chmod +x other/worker")
+        os.system("for _ in $(seq 30); do other/worker; done >log")
+    """), timeout=60)
+    assert "cannot run the program" in done.stderr and (folder / "log").read_text() == "ran\n" * 30
+
+
+@pytest.mark.parametrize("sources, other_store, place", [
+    (["server:/store"] * 2, "store", "away"),
+    (["one:/scratch", "two:/scratch"], "other", "home"),
+    (["scratch"] * 2, "other", "home"),
+], ids=["one_server", "two_servers", "no_server"])
+def test_two_nodes_have_their_own_mounts(folder, sources, other_store, place):
+    share = folder / "share"
+    with (mounted(share, folder / other_store, sources[1], "unshare", "--mount") as other,
+          mounted(share, folder / "store", sources[0]), SpreadCluster(nodes=3) as cluster):
+        run_checked(["nsenter", "--mount", f"--target={other}", BIN / "keyspan", "drill", "restart", 1, "--dir", cluster.directory])
+        eventually(lambda: cluster.job(master("wait(start(''))"), nodes="node1", check=False).returncode == 0 and places(folder) == ["away"])
+        cluster.job(master("""
+            def run(code, mode):
+                def prepare(): os.chdir("share"); os.dup2(os.open("log", mode), 9); os.execv("../worker", words(code))
+                wait(start("", prepare))
+            log = os.open("share/log", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+            for mode in (os.O_WRONLY | os.O_APPEND, os.O_RDWR | os.O_APPEND, os.O_RDWR):
+                run("os.lseek(9, 0, 2); os.write(9, b'worker ')", mode); os.write(log, b"master ")
+        """), nodes="node1")
+    assert ((folder / "store/log").read_text(), places(folder)) == ("worker master " * 3, [place] * 3)
