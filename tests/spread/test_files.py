@@ -30,7 +30,7 @@ def test_a_holder_that_cannot_be_seen_shares_the_offset(cluster, folder):
     agree(cluster, folder, """
         import socket
         ours, theirs = socket.socketpair()
-        for number, mode, code in ((1, os.O_WRONLY | os.O_CREAT, "say('result')"), (9, os.O_RDWR, "os.write(9, b'RE')"), (0, 0, "say(os.read(0, 4))")):
+        for number, mode, code in ((1, os.O_WRONLY | os.O_CREAT, "say('result')"), (9, os.O_WRONLY, "os.write(9, b'RE')"), (0, 0, "say(os.read(0, 4))")):
             def prepare():
                 file = os.open("log", mode); socket.send_fds(ours, [b"."], [file]); os.dup2(file, number)
             wait(start(code, prepare))
@@ -43,9 +43,9 @@ def test_a_workers_own_file_takes_the_usual_calls(cluster, folder):
         with open("data", "wb") as file: file.write(bytes(range(250)) * 40)
         wait(start('''
         import mmap
-        say(os.read(9, 3), mmap.mmap(9, 0, mmap.MAP_PRIVATE)[5000:5003], os.read(9, 3))
-        say(libc.fallocate(9, 0, 0, 20000), os.fchmod(9, 0o604), os.utime(9, ns=(5, 7)))
-        ''', lambda: os.dup2(os.open("data", os.O_RDWR), 9)))
+        say(os.read(9, 3), [mmap.mmap(9, 0, way, mmap.PROT_READ)[5000:5003] for way in (mmap.MAP_SHARED, mmap.MAP_PRIVATE)], os.read(9, 3))
+        say(libc.fallocate(8, 0, 0, 20000), os.fchmod(9, 0o604), os.utime(9, ns=(5, 7)))
+        ''', lambda: (os.dup2(os.open("data", os.O_RDONLY), 9), os.dup2(os.open("data", os.O_WRONLY), 8))))
         file = os.stat("data"); say(file.st_size, file.st_mode, file.st_mtime_ns); os.remove("data")
     """)
 
@@ -62,11 +62,23 @@ def test_many_threads_write_at_once(cluster, folder):
     """)
 
 
-def test_a_large_write_counts_only_what_was_written(cluster, folder):
+def test_large_writes_to_a_log_that_is_opened_again_stay_whole(cluster, folder):
     agree(cluster, folder, """
+        gate = libc.semget(0, 1, 0o600)
+        log = os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+        pids = [start_ready(f"file = os.open('/dev/stderr', os.O_WRONLY | os.O_APPEND); ready(); semop({gate}, -1); "
+                            f"say([os.write(file, b'{digit}' * 1500000) for _ in range(4)])", lambda: os.dup2(log, 2)) for digit in range(3)]
+        semop(gate, 3); say([wait(pid) for pid in pids], os.fstat(log).st_size)
+        with open("log", "rb") as file: say(sum(bool(each.strip(each[:1])) for each in iter(lambda: file.read(1500000), b"")))
+    """)
+
+
+@pytest.mark.parametrize("file", ["2", "os.open('/dev/stderr', os.O_WRONLY)"])
+def test_a_large_write_counts_only_what_was_written(cluster, folder, file):
+    agree(cluster, folder, f"""
         import resource
         log = os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
-        say(wait(start("say(os.write(2, bytes(3000000)))", lambda: (os.dup2(log, 2), resource.setrlimit(resource.RLIMIT_FSIZE, (700000,) * 2)))))
+        say(wait(start("say(os.write(file := {file}, bytes(3000000)), os.lseek(file, 0, 1))", lambda: (os.dup2(log, 2), resource.setrlimit(resource.RLIMIT_FSIZE, (700000,) * 2)))))
     """)
 
 
@@ -104,5 +116,5 @@ def test_two_nodes_have_their_own_mounts(folder, sources, other_store, place):
             log = os.open("share/log", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
             for mode in (os.O_WRONLY | os.O_APPEND, os.O_RDWR | os.O_APPEND, os.O_RDWR):
                 run("os.lseek(9, 0, 2); os.write(9, b'worker ')", mode); os.write(log, b"master ")
-        """), nodes="node1")
+        """), "--loose-files", nodes="node1")
     assert ((folder / "store/log").read_text(), places(folder)) == ("worker master " * 3, [place] * 3)

@@ -220,9 +220,10 @@ HABITS = {
     "offsets_and_append_mode": """
         with open("data", "w") as file: file.write("0123456789")
         def prepare():
-            os.dup2(os.open("data", os.O_RDWR), 20); os.dup2(20, 21); os.lseek(20, 4, 0)
+            os.dup2(os.open("data", os.O_RDONLY), 20); os.dup2(20, 21); os.lseek(20, 4, 0)
+            os.dup2(os.open("data", os.O_WRONLY), 23); os.lseek(23, 7, 0)
         os.dup2(os.open("data", os.O_WRONLY | os.O_APPEND), 22)
-        wait(start("say(os.read(20, 2), os.read(21, 1)); os.write(20, b'x'); os.write(22, b'end')", prepare))
+        wait(start("say(os.read(20, 2), os.read(21, 1)); os.write(23, b'x'); os.write(22, b'end')", prepare))
         os.write(22, b"!")
         say(open("data").read())
     """,

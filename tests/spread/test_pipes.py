@@ -128,9 +128,39 @@ def test_a_pipe_that_was_opened_by_its_path_holds_up_no_signal(cluster, folder):
     """)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: spread-file-lacks-calls")
-def test_a_worker_splices_its_input(cluster, folder):
+SINKS = {
+    "own_pipe": ("back, sink = os.pipe()", "say(os.read(back, 99))"),
+    "own_file": ("sink = os.open('copy', os.O_WRONLY | os.O_CREAT | os.O_TRUNC)", "say(open('copy').read())"),
+    "forwarded_pipe": ("sink = 1", "say()"),
+    "forwarded_file": ("sink = 9", "say(open('log').read())"),
+}
+
+
+@pytest.mark.parametrize("make, show", SINKS.values(), ids=SINKS)
+def test_a_worker_splices_its_input(cluster, folder, make, show):
+    agree(cluster, folder, f"""
+        out, into = os.pipe(); os.write(into, b"abcdefgh")
+        with open("data", "w") as file: file.write("0123456789")
+        wait(start('''
+        {make}; at = ctypes.c_long(6); results = []
+        for call in (lambda: libc.splice(0, None, sink, None, 3, 0), lambda: libc.tee(0, sink, 2, 0), lambda: libc.sendfile(sink, 0, None, 1),
+                     lambda: libc.sendfile(sink, 8, None, 2), lambda: libc.sendfile(sink, 8, ctypes.byref(at), 99),
+                     lambda: libc.splice(8, None, sink, None, 3, 0), lambda: libc.splice(0, None, 77, None, 1, 0)):
+            results.append(result if (result := call()) >= 0 else -ctypes.get_errno())
+        {show}; say(results, at.value, os.lseek(8, 0, 1))''',
+        lambda: (os.dup2(out, 0), os.dup2(os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC), 9), os.dup2(os.open("data", 0), 8))))
+        say(os.read(out, 99))
+    """)
+
+
+def test_a_splice_waits_for_both_ends_and_loses_nothing(cluster, folder):
     agree(cluster, folder, """
-        out, into = os.pipe(); os.write(into, b"abc")
-        wait(start("say(libc.splice(0, None, os.pipe()[1], None, 9, 2))", lambda: os.dup2(out, 0)))
+        import shlex
+        os.system("seq 300000 >data; seq 300000 | " + shlex.join(words('''
+        import subprocess
+        signal(SIGALRM, lambda *_: 0); setitimer(ITIMER_REAL, .003, .003)
+        total = subprocess.Popen("sleep .1; cksum", shell=True, stdin=-1); sink = total.stdin.fileno()
+        while os.splice(0, sink, 1 << 20): pass
+        while os.sendfile(sink, 8, None, 1 << 20): pass
+        total.communicate(); setitimer(ITIMER_REAL, 0); say(os.sendfile(os.open("/dev/null", os.O_WRONLY), 8, 5, 1 << 30))''')) + " 8<data")
     """)

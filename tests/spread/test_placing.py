@@ -19,6 +19,7 @@ OBSTACLES = {
     "is a socket": "import socket; os.dup2(socket.socketpair()[0].detach(), 9)",
     "only this machine has": "os.dup2(os.eventfd(0), 9)",
     "whose offset it shares": "os.dup2(common, 9)",
+    "both reading and writing": "os.dup2(os.open('data', os.O_RDWR), 9)",
     "a named pipe": "os.mkfifo('orders'); os.dup2(os.open('orders', os.O_NONBLOCK), 0); os.set_blocking(0, True)",
     "a locked file": "os.dup2(os.open('data', os.O_RDWR), 9); libc.flock(9, 2)",
     "has no name": "os.dup2(os.memfd_create('x'), 9)",
@@ -40,7 +41,7 @@ OBSTACLES = {
 @pytest.mark.parametrize("reason", OBSTACLES)
 def test_what_cannot_be_carried_runs_at_home_and_says_why(cluster, folder, reason):
     done = cluster.job(master(f"""
-        common = os.open("data", os.O_RDWR | os.O_CREAT)
+        common = os.open("data", os.O_CREAT)
         def prepare(): {OBSTACLES[reason]}
         say(wait(start("os._exit(8 if sigpending() else 7)", prepare)) >> 8)
     """))

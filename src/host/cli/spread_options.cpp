@@ -62,7 +62,7 @@ void SpreadOptions::add_to(CLI::App& command) {
       ->needs(spread);
   command
       .add_flag("--loose-files", plan_.loose_files,
-                "Spread those that share a file's offset or a pipe's reading end too")
+                "Spread those that share a file's offset, or could map a file and change it, too")
       ->needs(spread);
   command
       .add_flag("--fast-pipes", plan_.fast_pipes,

@@ -20,8 +20,8 @@ inline constexpr char kStays[] = "runs on the node that started it: ";
 struct Plan {
   uint64_t job = 0;
   uint32_t per_node = 0;  // 0 for no limit
-  // Spreads workers that inherit a file whose offset is shared, each with a copy of it. Off because two that
-  // then write without seeking overwrite each other. Turn it on if they seek first, or never use the file.
+  // Spreads workers that inherit a file whose offset is shared, or that they could map and change. Off because
+  // two that then write without seeking may overwrite each other, and a mapping may fail. Turn it on if they seek first and map nothing, or never use the file.
   // See journal/decisions/spreading-workers.md.
   bool loose_files = false;
   // Lets a write to a forwarded pipe return before its bytes have arrived, which saves it a round trip. Off

@@ -153,7 +153,7 @@ struct Flow {
 
 // For the stand-in to make on a pipe, terminal or socket. It gives EAGAIN in place of waiting.
 struct PipeCall {
-  enum class Verb : uint8_t { Read, Write, Poll, CountUnread, GetSize, SetSize };
+  enum class Verb : uint8_t { Read, Peek, Write, Poll, CountUnread, GetSize, SetSize };
 
   uint64_t number = 0;
   Verb verb{};

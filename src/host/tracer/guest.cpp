@@ -55,7 +55,7 @@ constexpr Hold kHolds[] = {
     {{SYS_splice}, kSource, Family::Splice},
     {{SYS_sendfile}, kSource, Family::Splice},
     {{SYS_tee}, Guest::kInput, Family::Splice},
-    {{SYS_vmsplice}, Guest::kInput, Family::Splice},
+    {{SYS_vmsplice}, Guest::kInput},
     // A handler that restarts no call could give a held call EINTR, so it makes its process traced.
     {{SYS_rt_sigaction}, kSource | Guest::kOutput},
 };

@@ -1,5 +1,6 @@
 #include "cli/spread/held_call.h"
 
+#include <fcntl.h>
 #include <linux/audit.h>
 #include <sys/ioctl.h>
 
@@ -30,22 +31,56 @@ std::vector<iovec> read_buffers(pid_t thread, uint64_t address, uint64_t count) 
 
 HeldCall::HeldCall(int listener, const seccomp_notif& notice)
     : SystemCall(tracer::Guest::native_call_in(notice)), listener_(listener), notice_(notice) {
-  if (is_among(number, {SYS_read, SYS_pread64, SYS_write, SYS_pwrite64})) {
+  find_buffers(false);
+}
+
+HeldCall::HeldCall(pid_t thread, const SystemCall& call, Done done)
+    : SystemCall(call), notice_{.pid = static_cast<uint32_t>(thread), .data = {.arch = AUDIT_ARCH_X86_64}}, done_(std::move(done)) {
+  find_buffers(false);
+}
+
+HeldCall HeldCall::step(const SystemCall& call, Done done) const {
+  HeldCall step = *this;
+  static_cast<SystemCall&>(step) = call;
+  step.done_ = std::move(done);
+  step.buffers_owner_ = getpid();
+  step.find_buffers(true);
+  return step;
+}
+
+void HeldCall::find_buffers(bool is_one) {
+  if (is_one || is_among(number, {SYS_read, SYS_pread64, SYS_write, SYS_pwrite64})) {
     buffers_ = {{reinterpret_cast<void*>(arguments[1]), static_cast<size_t>(arguments[2])}};
   } else if ((is_read() || is_write()) && static_cast<uint64_t>(arguments[2]) <= IOV_MAX) {
-    const auto read = notice.data.arch == AUDIT_ARCH_X86_64 ? read_buffers<uint64_t> : read_buffers<uint32_t>;
+    const auto read = is_32_bit() ? read_buffers<uint32_t> : read_buffers<uint64_t>;
     buffers_ = read(thread(), arguments[1], arguments[2]);
   }
   for (const iovec& buffer : buffers_)
     size_ = std::min(size_ + std::min(buffer.iov_len, kLargestTransfer), kLargestTransfer);
 }
 
-bool HeldCall::is_alive() const { return ioctl(listener_, SECCOMP_IOCTL_NOTIF_ID_VALID, &notice_.id) == 0; }
+// No thread can leave a FUSE request that has been read.
+bool HeldCall::is_alive() const {
+  return listener_ < 0 || ioctl(listener_, SECCOMP_IOCTL_NOTIF_ID_VALID, &notice_.id) == 0;
+}
 
-void HeldCall::answer(std::optional<long> result) const { tracer::answer(listener_, notice_, result); }
+bool HeldCall::is_32_bit() const { return notice_.data.arch != AUDIT_ARCH_X86_64; }
+
+// Before Linux 6.12, a signal that wakes the thread just ahead of the answer restarts the call, whose work is
+// done. The offer of a descriptor wakes it first, and it then sleeps where only SIGKILL reaches. This offer
+// fails in the thread, since no descriptor has that number.
+void HeldCall::answer(std::optional<long> result) const {
+  if (done_) return done_(result);
+  seccomp_notif_addfd offer{.id = notice_.id,
+                            .flags = SECCOMP_ADDFD_FLAG_SETFD,
+                            .srcfd = static_cast<uint32_t>(listener_),
+                            .newfd = INT_MAX};
+  if (result >= 0) ioctl(listener_, SECCOMP_IOCTL_NOTIF_ADDFD, &offer);
+  tracer::answer(listener_, notice_, result);
+}
 
 bool HeldCall::is_read() const {
-  return is_among(number, {SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2});
+  return is_among(number, {SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2, SYS_vmsplice});
 }
 
 bool HeldCall::is_write() const {
@@ -59,6 +94,7 @@ std::optional<int64_t> HeldCall::offset() const {
 }
 
 bool HeldCall::has_flag(int flag) const {
+  if (number == SYS_vmsplice) return flag == RWF_NOWAIT && (arguments[3] & SPLICE_F_NONBLOCK) != 0;
   return is_among(number, {SYS_preadv2, SYS_pwritev2}) && (arguments[5] & flag) != 0;
 }
 
@@ -84,7 +120,7 @@ int64_t HeldCall::copy(decltype(process_vm_readv) call, uint64_t skipped, std::s
   }
   if (!is_alive()) return -ESRCH;
   const iovec ours{const_cast<char*>(bytes.data()), bytes.size()};
-  const ssize_t size = call(thread(), &ours, 1, theirs.data(), theirs.size(), 0);
+  const ssize_t size = call(buffers_owner_, &ours, 1, theirs.data(), theirs.size(), 0);
   return size < 0 ? -errno : size;
 }
 

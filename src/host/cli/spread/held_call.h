@@ -3,6 +3,7 @@
 #include <linux/seccomp.h>
 #include <sys/uio.h>
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -11,14 +12,27 @@
 
 namespace keyspan::spread {
 
-// A system call whose thread waits in the guest's filter until the runner answers.
+// A system call whose thread waits until the runner answers.
 class HeldCall : public programs::SystemCall {
  public:
-  // It borrows the listener.
+  using Done = std::function<void(std::optional<long> result)>;
+
+  // Beside RWF_NOWAIT in a step's flags: a read leaves its bytes in the pipe.
+  static constexpr int kPeek = 1 << 30;
+
+  // One that the guest's filter holds. It borrows the listener.
   HeldCall(int listener, const seccomp_notif& notice);
+
+  // One that waits for RemoteFiles.
+  HeldCall(pid_t thread, const SystemCall& call, Done done);
+
+  // A read or write that is a step of this call. It is a preadv2 or pwritev2, but names one buffer as
+  // `read` does. That is the runner's, and `done` must keep it.
+  HeldCall step(const SystemCall& call, Done done) const;
 
   pid_t thread() const { return static_cast<pid_t>(notice_.pid); }
   bool is_alive() const;
+  bool is_32_bit() const;
 
   // Without a result, the call goes on to this machine's kernel.
   void answer(std::optional<long> result = std::nullopt) const;
@@ -36,12 +50,18 @@ class HeldCall : public programs::SystemCall {
   int64_t copy_from_caller(int64_t skipped, int64_t most, std::string& bytes) const;
   int64_t copy_to_caller(int64_t skipped, std::string_view bytes) const;
 
+  // Its bytes are nowhere else any more, so only its thread's death may end it early.
+  bool must_finish = false;
+
  private:
+  void find_buffers(bool is_one);
   int64_t copy(decltype(process_vm_readv) call, uint64_t skipped, std::string_view bytes) const;
 
-  int listener_;
+  int listener_ = -1;
   seccomp_notif notice_;
-  std::vector<iovec> buffers_;  // none if the kernel would refuse them
+  Done done_;                        // takes the answer in the filter's place
+  pid_t buffers_owner_ = thread();   // whose memory they are in
+  std::vector<iovec> buffers_;       // none if the kernel would refuse them
   int64_t size_ = 0;
 };
 

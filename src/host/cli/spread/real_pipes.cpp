@@ -16,6 +16,15 @@ using Verb = PipeCall::Verb;
 
 constexpr uint32_t kReportedAtATime = 16 << 10;
 
+int64_t peek(int pipe, std::string& bytes) {
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) return -errno;
+  const os::Fd out(ends[0]);
+  const os::Fd into(ends[1]);
+  const long size = marked(SYS_tee, pipe, into.get(), bytes.size(), SPLICE_F_NONBLOCK);
+  return size <= 0 ? size : marked(SYS_read, out.get(), bytes.data(), size);
+}
+
 }  // namespace
 
 void RealPipes::add(uint32_t stream, os::Fd file, bool is_input) {
@@ -31,7 +40,8 @@ FileAnswer RealPipes::serve(PipeCall& call) {
 int64_t RealPipes::run(PipeCall& call, std::string& bytes) {
   const int file = pipes_.at(call.stream).file.get();
   switch (call.verb) {
-    case Verb::Read: {
+    case Verb::Read:
+    case Verb::Peek: {
       bytes.resize(call.size);
       const int64_t result = transfer(call, bytes);
       bytes.resize(std::max<int64_t>(result, 0));
@@ -57,9 +67,8 @@ int64_t RealPipes::run(PipeCall& call, std::string& bytes) {
 
 int64_t RealPipes::transfer(const PipeCall& call, std::string& bytes) {
   const Pipe& pipe = pipes_.at(call.stream);
-  const int64_t result = pipe.late.empty()
-                             ? move_without_waiting(pipe.file.get(), pipe.direction, bytes, call.may_stop)
-                             : -EAGAIN;
+  const int64_t result = !pipe.late.empty() ? -EAGAIN : call.verb == Verb::Peek ? peek(pipe.file.get(), bytes)
+                             : move_without_waiting(pipe.file.get(), pipe.direction, bytes, call.may_stop);
   if (result == -EPIPE) {
     tell(call.stream, POLLERR);
   } else if (result < std::ssize(bytes)) {

@@ -26,6 +26,7 @@ constexpr uint64_t kFirstFile = FUSE_ROOT_ID + 1;
 constexpr uint32_t kLargestPiece = Channel::kLargestPiece;
 constexpr uint16_t kPagesInPiece = 256;  // each buffer of a writev takes at least one
 constexpr size_t kBufferSize = kLargestPiece + FUSE_MIN_READ_BUFFER;
+constexpr uint32_t kAllowSharedMappings = 1 << 4;  // FUSE_DIRECT_IO_ALLOW_MMAP, of Linux 6.6
 
 // A handle is a descriptor of the stand-in's, with this bit if the worker has inherited it.
 constexpr uint64_t kInherited = uint64_t{1} << 32;
@@ -68,14 +69,10 @@ fuse_lk_out as_answer(const struct flock& lock) {
 
 }  // namespace
 
-void signal_if_too_large(const Launch& launch, pid_t thread, int64_t result) {
-  if (result == -EFBIG && launch.rights.limits[RLIMIT_FSIZE].first != RLIM_INFINITY)
-    syscall(SYS_tkill, thread, SIGXFSZ);
-}
-
-RemoteFiles::RemoteFiles(const Launch& launch, OriginCalls& origin)
+RemoteFiles::RemoteFiles(const Launch& launch, OriginCalls& origin, FileCalls& calls)
     : launch_(launch),
       origin_(origin),
+      calls_(calls),
       device_(fuse::open_device()),
       root_(fuse::mount_on(device(), false, kLargestPiece)),
       buffer_(std::make_unique_for_overwrite<std::byte[]>(kBufferSize)) {}
@@ -98,12 +95,7 @@ void RemoteFiles::serve() {
   const std::span body = request.subspan(sizeof header);
   switch (header.opcode) {
     case FUSE_INIT:
-      return answer(header.unique, fuse_init_out{.major = FUSE_KERNEL_VERSION,
-                                                 .minor = fuse::kMinorVersion,
-                                                 .flags = FUSE_ATOMIC_O_TRUNC | FUSE_MAX_PAGES |
-                                                          FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS,
-                                                 .max_write = kLargestPiece,
-                                                 .max_pages = kPagesInPiece});
+      return start(header.unique);
     case FUSE_LOOKUP:
       return look_up(header.unique, reinterpret_cast<const char*>(body.data()));
     case FUSE_STATFS:
@@ -118,6 +110,20 @@ void RemoteFiles::serve() {
     default:
       return header.nodeid < kFirstFile ? send(header.unique, ENOSYS) : serve_file(header, body);
   }
+}
+
+// Stores through a shared mapping would stay in this machine's cache. So none is allowed if an inherited file
+// could take them.
+void RemoteFiles::start(uint64_t request) {
+  const bool allows_mappings = std::ranges::none_of(launch_.files, [](const OpenFile& file) {
+    return file.is_regular() && (file.flags & O_ACCMODE) == O_RDWR;
+  });
+  answer(request, fuse_init_out{.major = FUSE_KERNEL_VERSION,
+                                .minor = fuse::kMinorVersion,
+                                .flags = FUSE_ATOMIC_O_TRUNC | FUSE_MAX_PAGES | FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS | FUSE_INIT_EXT,
+                                .max_write = kLargestPiece,
+                                .max_pages = kPagesInPiece,
+                                .flags2 = allows_mappings ? kAllowSharedMappings : 0});
 }
 
 void RemoteFiles::look_up(uint64_t request, std::string_view name) {
@@ -192,14 +198,33 @@ void RemoteFiles::open(const fuse_in_header& header, int flags) {
 void RemoteFiles::write(const fuse_in_header& header, std::span<const std::byte> body) {
   const auto piece = parse<fuse_write_in>(body);
   const auto thread = static_cast<pid_t>(header.pid);
+  const bool is_from_mapping = (piece.write_flags & FUSE_WRITE_CACHE) != 0;
   FileCall call = call_on(piece.fh, Verb::Write, piece.offset);
-  call.flags = static_cast<int32_t>(piece.flags);
+  if (!is_from_mapping && (piece.fh & kInherited) == 0) {
+    if (const auto split = split_writes_.extract({thread, piece.fh, piece.offset})) return report(header, piece, split.mapped());
+    const programs::SystemCall made = call_behind_request(thread);
+    const int64_t size = HeldCall(thread, made, nullptr).size();
+    const HeldCall whole(thread, made, [=, this](std::optional<long> result) {
+      result < 0 ? send(header.unique, static_cast<int>(-result.value_or(0))) : report(header, piece, {size, result.value_or(0)});
+    });
+    if (whole.is_write() && size > piece.size)
+      return calls_.serve({whole, call.descriptor, call.offset, (piece.flags & O_APPEND) != 0 || whole.has_flag(RWF_APPEND)});
+  }
+  call.flags = is_from_mapping ? 0 : static_cast<int32_t>(piece.flags);
   call.bytes.assign(reinterpret_cast<const char*>(&body[sizeof piece]), piece.size);
   origin_.ask(thread, std::move(call), [=, this](const FileAnswer& got) {
     if (got.result >= 0) return answer(header.unique, fuse_write_out{static_cast<uint32_t>(got.result)});
     signal_if_too_large(launch_, thread, got.result);
     send(header.unique, static_cast<int>(-got.result));
   });
+}
+
+// The kernel asks no further once a piece has come short.
+void RemoteFiles::report(const fuse_in_header& header, const fuse_write_in& piece, SplitWrite left) {
+  const auto written = static_cast<uint32_t>(std::min<int64_t>(piece.size, left.unreported));
+  if (written == piece.size && left.unasked > written)
+    split_writes_[{header.pid, piece.fh, piece.offset + written}] = {left.unasked - written, left.unreported - written};
+  answer(header.unique, fuse_write_out{written});
 }
 
 // Each request comes from one system call.

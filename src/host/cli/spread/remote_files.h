@@ -6,14 +6,11 @@
 #include <set>
 #include <span>
 
-#include "cli/spread/origin_calls.h"
+#include "cli/spread/file_calls.h"
 #include "os/fd.h"
 #include "tracer/guest.h"
 
 namespace keyspan::spread {
-
-// Sends SIGXFSZ if that goes with a write's result.
-void signal_if_too_large(const Launch& launch, pid_t thread, int64_t result);
 
 // A FUSE file system of the runner's, with one file for each regular file that may be forwarded. It keeps
 // nothing: a call returns once the stand-in has made it on the real file.
@@ -26,7 +23,7 @@ class RemoteFiles {
   // Among the inherited file's flags. No file that is opened through /proc can have it.
   static constexpr int kInheritedMark = O_NOFOLLOW;
 
-  RemoteFiles(const Launch& launch, OriginCalls& origin);
+  RemoteFiles(const Launch& launch, OriginCalls& origin, FileCalls& calls);
 
   // For the worker, whose first open of each gives the inherited file.
   int folder() const { return root_.get(); }
@@ -45,6 +42,14 @@ class RemoteFiles {
   void disconnect() { device_ = {}; }
 
  private:
+  // A write that the kernel has split. It was made whole at its first piece, so the rest only move the offset.
+  struct SplitWrite {
+    int64_t unasked = 0;
+    int64_t unreported = 0;  // of what was written
+  };
+
+  void start(uint64_t request);
+  void report(const fuse_in_header& header, const fuse_write_in& piece, SplitWrite left);
   void look_up(uint64_t request, std::string_view name);
   void serve_file(const fuse_in_header& header, std::span<const std::byte> body);
   void open(const fuse_in_header& header, int flags);
@@ -66,12 +71,15 @@ class RemoteFiles {
 
   const Launch& launch_;
   OriginCalls& origin_;
+  FileCalls& calls_;
   os::Fd device_;
   os::Fd root_;
   std::unique_ptr<std::byte[]> buffer_;
   std::map<uint64_t, std::vector<int>> descriptors_;  // the stand-in's that are open, by node
   std::map<uint64_t, uint64_t> lock_calls_;           // their numbers, by request
   std::set<std::pair<uint64_t, uint64_t>> lockers_;   // nodes, and processes that may have record locks there
+  // By the thread, handle and offset of the next piece.
+  std::map<std::tuple<pid_t, uint64_t, uint64_t>, SplitWrite> split_writes_;
   bool close_may_unlock_ = false;
 };
 

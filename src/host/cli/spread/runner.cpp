@@ -117,7 +117,8 @@ class Runner {
   tracer::Guest& guest_ = tracer::make_guest();
   OriginCalls origin_{channel_};
   PipeCalls pipe_calls_{launch_, origin_, pipes_};
-  HeldCalls held_calls_{launch_, origin_, pipe_calls_};
+  FileCalls file_calls_{launch_, origin_};
+  HeldCalls held_calls_{launch_, guest_, origin_, file_calls_, pipe_calls_};
   std::optional<RemoteFiles> files_;
   bool has_tracer_ = true;
   enter::Admission admission_;
@@ -206,14 +207,14 @@ std::vector<os::Fd> Runner::forward_files() {
     const OpenFile& file = launch_.files[stream];
     if (file.way == OpenFile::Way::Reopen) continue;
     if (file.is_regular()) {
-      if (!files_) files_.emplace(launch_, origin_);
-      held_calls_.watch(guest_, stream, files_->identity_of(stream));
+      if (!files_) files_.emplace(launch_, origin_, file_calls_);
+      held_calls_.watch(stream, files_->identity_of(stream));
       continue;
     }
     const int end = (workers_ends[stream] = pipes_.add(stream, file.is_input())).get();
     // Or else the worker could not open /dev/stdout.
     os::must(fchown(end, launch_.rights.uid, launch_.rights.gid), "cannot give a pipe to its user");
-    held_calls_.watch(guest_, stream, tracer::identity_of(getpid(), end));
+    held_calls_.watch(stream, tracer::identity_of(getpid(), end));
   }
   return workers_ends;
 }
@@ -281,8 +282,11 @@ void Runner::on_message(Message& message) {
   }
 }
 
-// Gives the sooner of two time-outs for poll, in which -1 is never.
-int Runner::look() { return static_cast<int>(std::min<unsigned>(pipe_calls_.look(), origin_.look())); }
+// Gives the soonest time-out for poll, in which -1 is never. Each may give the later ones work.
+int Runner::look() {
+  const std::array timeouts{held_calls_.look(), pipe_calls_.look(), origin_.look()};
+  return std::ranges::min(timeouts, std::less<unsigned>());
+}
 
 // With the user's rights, except that no worker survives its stand-in.
 int Runner::send_signal(const Signal& signal) const {

@@ -116,6 +116,9 @@ Way way_of_file(const OpenFile& file, const struct stat& status, const Plan& pla
   // These may be meant as shared memory, which a forwarded file cannot be.
   if (status.st_nlink == 0) refuse(file, "a file that has no name");
   if ((file.flags & O_PATH) != 0 || file.path.starts_with("/dev/shm/")) return Way::Reopen;
+  if (!plan.loose_files && mode == O_RDWR) {
+    refuse(file, fmt::format("{:?}, which is open for both reading and writing. If it never maps it, add --loose-files", file.path));
+  }
   if (!plan.loose_files && is_shared(number, plan)) {
     refuse(file,
            fmt::format("{:?}, whose offset it shares with another process. If it need not, add --loose-files",

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <deque>
+
+#include "cli/spread/held_call.h"
+#include "cli/spread/origin_calls.h"
+
+namespace keyspan::spread {
+
+// Sends SIGXFSZ if that goes with a write's result.
+void signal_if_too_large(const Launch& launch, pid_t thread, int64_t result);
+
+// Has the stand-in make a worker's reads and writes on its real regular files. They go a piece at a time, and
+// the stand-in collects a write's pieces.
+class FileCalls {
+ public:
+  struct Transfer {
+    HeldCall call;
+    int descriptor = -1;            // the stand-in's
+    std::optional<int64_t> offset;  // empty for the file's own
+    bool appends = false;
+    int64_t done = 0;
+  };
+
+  FileCalls(const Launch& launch, OriginCalls& origin) : launch_(launch), origin_(origin) {}
+
+  void serve(Transfer transfer);
+
+ private:
+  void carry_on();
+  void end(int64_t result);
+
+  const Launch& launch_;
+  OriginCalls& origin_;
+  std::deque<Transfer> transfers_;  // only the first is under way, so that pieces do not pile up
+};
+
+}  // namespace keyspan::spread
