@@ -20,9 +20,9 @@ inline constexpr char kStays[] = "runs on the node that started it: ";
 struct Plan {
   uint64_t job = 0;
   uint32_t per_node = 0;  // 0 for no limit
-  // Spreads workers that inherit a file whose offset is shared, or that they could map and change. Off because
-  // two that then write without seeking may overwrite each other, and a mapping may fail. Turn it on if they seek first and map nothing, or never use the file.
-  // See journal/decisions/spreading-workers.md.
+  // Spreads workers that inherit a file whose offset is shared, or that they could map and change. Off
+  // because two that then write without seeking may overwrite each other, and a mapping may fail. Turn it on
+  // if they seek first and map nothing, or never use the file. See journal/decisions/spreading-workers.md.
   bool loose_files = false;
   // Lets a write to a forwarded pipe return before its bytes have arrived, which saves it a round trip. Off
   // because a file or a segment can then announce output that is not there. Turn it on if readers always

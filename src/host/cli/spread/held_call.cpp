@@ -35,7 +35,9 @@ HeldCall::HeldCall(int listener, const seccomp_notif& notice)
 }
 
 HeldCall::HeldCall(pid_t thread, const SystemCall& call, Done done)
-    : SystemCall(call), notice_{.pid = static_cast<uint32_t>(thread), .data = {.arch = AUDIT_ARCH_X86_64}}, done_(std::move(done)) {
+    : SystemCall(call),
+      notice_{.pid = static_cast<uint32_t>(thread), .data = {.arch = AUDIT_ARCH_X86_64}},
+      done_(std::move(done)) {
   find_buffers(false);
 }
 

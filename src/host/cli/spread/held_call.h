@@ -59,9 +59,9 @@ class HeldCall : public programs::SystemCall {
 
   int listener_ = -1;
   seccomp_notif notice_;
-  Done done_;                        // takes the answer in the filter's place
-  pid_t buffers_owner_ = thread();   // whose memory they are in
-  std::vector<iovec> buffers_;       // none if the kernel would refuse them
+  Done done_;                       // takes the answer in the filter's place
+  pid_t buffers_owner_ = thread();  // whose memory they are in
+  std::vector<iovec> buffers_;      // none if the kernel would refuse them
   int64_t size_ = 0;
 };
 

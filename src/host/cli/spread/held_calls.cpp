@@ -9,7 +9,8 @@ namespace keyspan::spread {
 
 using tracer::Guest;
 
-HeldCalls::HeldCalls(const Launch& launch, Guest& guest, OriginCalls& origin, FileCalls& files, PipeCalls& pipes)
+HeldCalls::HeldCalls(const Launch& launch, Guest& guest, OriginCalls& origin, FileCalls& files,
+                     PipeCalls& pipes)
     : launch_(launch),
       guest_(guest),
       origin_(origin),
@@ -21,10 +22,10 @@ HeldCalls::HeldCalls(const Launch& launch, Guest& guest, OriginCalls& origin, Fi
 void HeldCalls::watch(uint32_t stream, Guest::File identity) const {
   const OpenFile& file = launch_.files[stream];
   guest_.add_stream(identity, stream,
-                   file.is_regular() ? Guest::kRegular
-                   : file.is_input() ? Guest::kInput
-                   : has_fast_pipes_ ? Guest::kFastOutput
-                                     : Guest::kOutput);
+                    file.is_regular() ? Guest::kRegular
+                    : file.is_input() ? Guest::kInput
+                    : has_fast_pipes_ ? Guest::kFastOutput
+                                      : Guest::kOutput);
 }
 
 bool HeldCalls::serve(int tracer) {

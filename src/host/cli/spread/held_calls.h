@@ -9,7 +9,8 @@ namespace keyspan::spread {
 // Serves the calls on forwarded files that the guest's filter holds, and that its tracer passes on.
 class HeldCalls {
  public:
-  HeldCalls(const Launch& launch, tracer::Guest& guest, OriginCalls& origin, FileCalls& files, PipeCalls& pipes);
+  HeldCalls(const Launch& launch, tracer::Guest& guest, OriginCalls& origin, FileCalls& files,
+            PipeCalls& pipes);
 
   // Call it for each forwarded file, before the tracer starts.
   void watch(uint32_t stream, tracer::Guest::File identity) const;

@@ -20,8 +20,9 @@ constexpr shim::SignalSet kIgnoredByDefault =
     signal_bit(SIGCHLD) | signal_bit(SIGCONT) | signal_bit(SIGURG) | signal_bit(SIGWINCH);
 
 bool may_wait(const HeldCall& call) {
-  return call.must_finish || (!call.has_flag(RWF_NOWAIT) &&
-         (os::flags_of(call.thread(), static_cast<int>(call.arguments[0])) & O_NONBLOCK) == 0);
+  return call.must_finish ||
+         (!call.has_flag(RWF_NOWAIT) &&
+          (os::flags_of(call.thread(), static_cast<int>(call.arguments[0])) & O_NONBLOCK) == 0);
 }
 
 }  // namespace
@@ -86,7 +87,10 @@ void PipeCalls::advance(uint32_t stream) {
 void PipeCalls::attempt(uint32_t stream, const Transfer& transfer) {
   const HeldCall& call = transfer.call;
   const int64_t left = call.size() - transfer.done;
-  PipeCall made{.verb = call.is_write() ? Verb::Write : call.has_flag(HeldCall::kPeek) ? Verb::Peek : Verb::Read, .stream = stream};
+  PipeCall made{.verb = call.is_write()                  ? Verb::Write
+                        : call.has_flag(HeldCall::kPeek) ? Verb::Peek
+                                                         : Verb::Read,
+                .stream = stream};
   const int64_t size =
       std::min(left, transfer.waits && call.is_write() ? kUsualPipeSize : Channel::kLargestPiece);
   made.size = size;
@@ -129,7 +133,8 @@ bool PipeCalls::end_if_interrupted(uint32_t stream, const Transfer& transfer) {
     const shim::SignalSet due =
         thread.pending() & ~thread.unheeded() & (thread.handled() | ~kIgnoredByDefault);
     // A freeze interrupts too, but must not cut a write short.
-    if (transfer.call.must_finish || !thread.sleeps_deeply() || (transfer.done != 0 && due == 0)) return false;
+    if (transfer.call.must_finish || !thread.sleeps_deeply() || (transfer.done != 0 && due == 0))
+      return false;
   }
   end(stream, transfer, os::kRestartIfAsked);
   return true;

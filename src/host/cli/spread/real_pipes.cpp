@@ -67,7 +67,9 @@ int64_t RealPipes::run(PipeCall& call, std::string& bytes) {
 
 int64_t RealPipes::transfer(const PipeCall& call, std::string& bytes) {
   const Pipe& pipe = pipes_.at(call.stream);
-  const int64_t result = !pipe.late.empty() ? -EAGAIN : call.verb == Verb::Peek ? peek(pipe.file.get(), bytes)
+  const int64_t result = !pipe.late.empty() ? -EAGAIN
+                         : call.verb == Verb::Peek
+                             ? peek(pipe.file.get(), bytes)
                              : move_without_waiting(pipe.file.get(), pipe.direction, bytes, call.may_stop);
   if (result == -EPIPE) {
     tell(call.stream, POLLERR);

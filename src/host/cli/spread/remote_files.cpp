@@ -120,7 +120,8 @@ void RemoteFiles::start(uint64_t request) {
   });
   answer(request, fuse_init_out{.major = FUSE_KERNEL_VERSION,
                                 .minor = fuse::kMinorVersion,
-                                .flags = FUSE_ATOMIC_O_TRUNC | FUSE_MAX_PAGES | FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS | FUSE_INIT_EXT,
+                                .flags = FUSE_ATOMIC_O_TRUNC | FUSE_MAX_PAGES | FUSE_POSIX_LOCKS |
+                                         FUSE_FLOCK_LOCKS | FUSE_INIT_EXT,
                                 .max_write = kLargestPiece,
                                 .max_pages = kPagesInPiece,
                                 .flags2 = allows_mappings ? kAllowSharedMappings : 0});
@@ -201,14 +202,17 @@ void RemoteFiles::write(const fuse_in_header& header, std::span<const std::byte>
   const bool is_from_mapping = (piece.write_flags & FUSE_WRITE_CACHE) != 0;
   FileCall call = call_on(piece.fh, Verb::Write, piece.offset);
   if (!is_from_mapping && (piece.fh & kInherited) == 0) {
-    if (const auto split = split_writes_.extract({thread, piece.fh, piece.offset})) return report(header, piece, split.mapped());
+    if (const auto split = split_writes_.extract({thread, piece.fh, piece.offset}))
+      return report(header, piece, split.mapped());
     const programs::SystemCall made = call_behind_request(thread);
     const int64_t size = HeldCall(thread, made, nullptr).size();
     const HeldCall whole(thread, made, [=, this](std::optional<long> result) {
-      result < 0 ? send(header.unique, static_cast<int>(-result.value_or(0))) : report(header, piece, {size, result.value_or(0)});
+      result < 0 ? send(header.unique, static_cast<int>(-result.value_or(0)))
+                 : report(header, piece, {size, result.value_or(0)});
     });
     if (whole.is_write() && size > piece.size)
-      return calls_.serve({whole, call.descriptor, call.offset, (piece.flags & O_APPEND) != 0 || whole.has_flag(RWF_APPEND)});
+      return calls_.serve(
+          {whole, call.descriptor, call.offset, (piece.flags & O_APPEND) != 0 || whole.has_flag(RWF_APPEND)});
   }
   call.flags = is_from_mapping ? 0 : static_cast<int32_t>(piece.flags);
   call.bytes.assign(reinterpret_cast<const char*>(&body[sizeof piece]), piece.size);
@@ -223,7 +227,8 @@ void RemoteFiles::write(const fuse_in_header& header, std::span<const std::byte>
 void RemoteFiles::report(const fuse_in_header& header, const fuse_write_in& piece, SplitWrite left) {
   const auto written = static_cast<uint32_t>(std::min<int64_t>(piece.size, left.unreported));
   if (written == piece.size && left.unasked > written)
-    split_writes_[{header.pid, piece.fh, piece.offset + written}] = {left.unasked - written, left.unreported - written};
+    split_writes_[{header.pid, piece.fh, piece.offset + written}] = {left.unasked - written,
+                                                                     left.unreported - written};
   answer(header.unique, fuse_write_out{written});
 }
 

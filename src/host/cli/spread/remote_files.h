@@ -42,7 +42,8 @@ class RemoteFiles {
   void disconnect() { device_ = {}; }
 
  private:
-  // A write that the kernel has split. It was made whole at its first piece, so the rest only move the offset.
+  // A write that the kernel has split. It was made whole at its first piece, so the rest only move the
+  // offset.
   struct SplitWrite {
     int64_t unasked = 0;
     int64_t unreported = 0;  // of what was written

@@ -95,11 +95,11 @@ bool Splices::examine(Splice& splice) const {
 }
 
 void Splices::step(const Shared& splice, const End& end, long number, int flags, HeldCall::Done done) {
-  HeldCall step = splice->call.step({number,
-                                     {end.descriptor, reinterpret_cast<long>(splice->bytes.data()),
-                                      std::ssize(splice->bytes), end.offset ? *end.offset + splice->done : -1, 0,
-                                      flags | (splice->may_wait ? 0 : RWF_NOWAIT)}},
-                                    std::move(done));
+  HeldCall step = splice->call.step(
+      {number,
+       {end.descriptor, reinterpret_cast<long>(splice->bytes.data()), std::ssize(splice->bytes),
+        end.offset ? *end.offset + splice->done : -1, 0, flags | (splice->may_wait ? 0 : RWF_NOWAIT)}},
+      std::move(done));
   step.must_finish = step.is_write() && splice->must_finish();
   serve_(step, *end.stream);
 }
@@ -138,8 +138,9 @@ long Splices::write_here(Splice& splice) const {
   if (setrlimit(RLIMIT_FSIZE, &users) != 0 || setresuid(rights.uid, rights.uid, 0) != 0) return -errno;
   const iovec all{splice.bytes.data(), splice.bytes.size()};
   const int64_t offset = splice.sink.offset ? *splice.sink.offset + splice.done : -1;
-  const long result = splice.sink_has_limit ? move_without_waiting(splice.copy.get(), POLLOUT, splice.bytes, false)
-                                            : shim::raw(SYS_pwritev2, splice.copy.get(), &all, 1, offset, 0, 0);
+  const long result = splice.sink_has_limit
+                          ? move_without_waiting(splice.copy.get(), POLLOUT, splice.bytes, false)
+                          : shim::raw(SYS_pwritev2, splice.copy.get(), &all, 1, offset, 0, 0);
   std::ignore = setresuid(0, 0, 0);
   setrlimit(RLIMIT_FSIZE, &own);
   return result;
@@ -166,7 +167,8 @@ void Splices::wait_for_room(const Shared& splice) {
 }
 
 int Splices::look() {
-  for (const Shared& splice : std::exchange(waiting_, {})) splice->bytes.empty() ? read(splice) : write(splice);
+  for (const Shared& splice : std::exchange(waiting_, {}))
+    splice->bytes.empty() ? read(splice) : write(splice);
   return waiting_.empty() ? -1 : kLookIntervalMs;
 }
 
@@ -176,7 +178,8 @@ void Splices::end(const Shared& splice, long otherwise) {
   if (splice->done == 0) return call.answer(otherwise);
   for (const End* end : {&splice->source, &splice->sink}) {
     const int64_t offset = end->offset.value_or(0) + splice->done;
-    if (end->offset_at != 0 && call.is_alive()) tracer::poke(call.thread(), end->offset_at, &offset, sizeof offset);
+    if (end->offset_at != 0 && call.is_alive())
+      tracer::poke(call.thread(), end->offset_at, &offset, sizeof offset);
   }
   if (!splice->source.offset || splice->source.offset_at != 0) return call.answer(splice->done);
   seek(*splice, *splice->source.offset + splice->done, SEEK_SET,

@@ -117,7 +117,10 @@ Way way_of_file(const OpenFile& file, const struct stat& status, const Plan& pla
   if (status.st_nlink == 0) refuse(file, "a file that has no name");
   if ((file.flags & O_PATH) != 0 || file.path.starts_with("/dev/shm/")) return Way::Reopen;
   if (!plan.loose_files && mode == O_RDWR) {
-    refuse(file, fmt::format("{:?}, which is open for both reading and writing. If it never maps it, add --loose-files", file.path));
+    refuse(file,
+           fmt::format(
+               "{:?}, which is open for both reading and writing. If it never maps it, add --loose-files",
+               file.path));
   }
   if (!plan.loose_files && is_shared(number, plan)) {
     refuse(file,

@@ -92,7 +92,8 @@ os::Fd open_file(const OpenFile& file, uint32_t stream, os::Fd pipe, int remote_
     const int flags =
         (file.flags & (O_ACCMODE | O_APPEND | O_NONBLOCK | O_SYNC)) | O_CLOEXEC | RemoteFiles::kInheritedMark;
     const long opened = shim::marked(SYS_openat, remote_files, RemoteFiles::name_of(stream).c_str(), flags);
-    if (struct stat status{}; mode != O_WRONLY) shim::marked(SYS_fstat, opened, &status);  // a mapping needs its size
+    if (struct stat status{}; mode != O_WRONLY)
+      shim::marked(SYS_fstat, opened, &status);  // a mapping needs its size
     return os::Fd(os::must(shim::to_libc(opened), "cannot open a forwarded file"));
   }
   fcntl(pipe.get(), F_SETFL, file.flags & (O_NONBLOCK | O_APPEND));
