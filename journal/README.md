@@ -625,3 +625,4 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [time-out-spent-on-the-way](bugs/time-out-spent-on-the-way.md) | A save used up the time of `semtimedop` |
 | [workers-oom-stops-node](bugs/workers-oom-stops-node.md) | One spread worker's OOM kill stopped its node's agent |
 | [swapped-warden-misses-fence](bugs/swapped-warden-misses-fence.md) | A warden that waited for swap let its programs outlive their lease |
+| [spread-imitated-its-files](bugs/spread-imitated-its-files.md) | A spread worker's pipes and files were imitations, which lost data in silence |
