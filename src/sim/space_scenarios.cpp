@@ -1,9 +1,11 @@
 // Copies of a key space that is in use, and its quota, through failures.
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/match.h>
 
 #include <cstring>
 
+#include "base/check.h"
 #include "node/space_copy.h"
 #include "sim/runs.h"
 #include "sim/stage.h"
@@ -130,6 +132,51 @@ void snapshot_is_one_instant(Simulation& sim) {
   s.await([&] { return std::ranges::all_of(workers, &Process::exited); });
 }
 
+// Sleepers wake each other in a long chain as the hold comes. Then a holder's machine
+// crashes. The shards check after each step that a still space stays the same.
+void held_space_stays_still(Simulation& sim) {
+  constexpr int kPairs = 40;
+  Stage s(sim, with_many_shards());
+  const absl::Cleanup stop_checking = [before = std::exchange(checks_every_step, true)] {
+    checks_every_step = before;
+  };
+  Process& maker = s.spawn(kTaker);
+  const auto make = [&](sysv::Kind kind) {
+    return static_cast<int32_t>(s.call(maker, get(kind, IPC_PRIVATE, 1, kCreate)).value);
+  };
+  const int32_t queue = make(sysv::Kind::Queue), set = make(sysv::Kind::Set);
+  const Bytes text(std::string(8192, 'x'));
+  for (int count = 0; count < 2; ++count) s.call(maker, sysv::Send{queue, kPairs + 1, text});
+  s.call(s.spawn(kTaker - 1), sysv::Operate{set, {{0, 1, SEM_UNDO}}});
+  std::vector<Stage::Answer> answers{s.begin(s.spawn(0), sysv::Operate{set, {{0, 0, 0}, {0, 7, 0}}})};
+  for (int type = 1; type <= kPairs; ++type) {
+    answers.push_back(s.begin(s.spawn(type % 8), sysv::Send{queue, type, text}));
+    answers.push_back(s.begin(s.spawn(type % 7), sysv::Receive{queue, type, 8192}));
+  }
+  sim.run_for(100ms);
+  Agent& agent = *s.cluster.agent(kTaker);
+  std::optional<node::SpaceCopy> copy;
+  bool is_copied = false;
+  s.begin(maker, sysv::Receive{queue, 0, 8192});
+  sim.run_for(sim.random().spread(1us, 2ms));
+  agent.post([&] {
+    copy.emplace(agent.node(), s.cluster.hardware(kTaker).clock, 1, sysv::Credentials(),
+                 node::SpaceCopy::Options{.keeps_still = true}, 60s,
+                 [&](const auto& outcome) { is_copied = outcome.ok(); });
+  });
+  s.await([&] { return is_copied; });
+  sim.run_for(100ms);
+  const auto returned = [&] {
+    return std::ranges::count_if(answers, [](const auto& answer) { return answer->has_value(); });
+  };
+  const auto at_the_copy = returned();
+  s.faults.crash(kTaker - 1);
+  sim.run_for(6s);
+  s.expect(returned() == at_the_copy);
+  agent.post([&] { copy.reset(); });
+  for (const Stage::Answer& answer : answers) s.expect(s.finish(answer).value >= 0);
+}
+
 void lost_page_fails_a_snapshot(Simulation& sim) {
   Stage s(sim);
   Process &writer = s.stranger(), &other = s.stranger();
@@ -170,6 +217,7 @@ void quota_is_exact_across_a_failover(Simulation& sim) {
 std::vector<Scenario> space_scenarios() {
   return {
       {"snapshot-is-one-instant", snapshot_is_one_instant},
+      {"held-space-stays-still", held_space_stays_still},
       {"lost-page-fails-a-snapshot", lost_page_fails_a_snapshot},
       {"quota-is-exact-across-a-failover", quota_is_exact_across_a_failover},
   };

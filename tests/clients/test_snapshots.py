@@ -63,10 +63,9 @@ def restore_once_free(site, *words, **who):
 @contextlib.contextmanager
 def stopped_at(command, folder, text):
     """Runs the command in short spells, and keeps it stopped once its main file has the text."""
-    draft = folder / f"{MAIN}.new"
     while True:
         command.send_signal(signal.SIGSTOP)
-        if draft.exists() and text in draft.read_bytes():
+        if any(text in draft.read_bytes() for draft in folder.glob(f"{MAIN}.new-*")):
             break
         assert command.poll() is None
         command.send_signal(signal.SIGCONT)
@@ -341,23 +340,25 @@ def test_a_shutdown_saves_each_files_key_once_for_all_spaces(tmp_path):
         assert new.perl("b", 1, find % 0) == ids["b"]
 
 
-def test_a_shutdown_saves_the_spaces_that_remain_while_jobs_begin_and_end(tmp_path):
+def test_a_shutdown_saves_all_that_was_confirmed_while_jobs_begin_and_end(tmp_path):
     names = [f"job{number}" for number in range(10, 40)]
-    draft = tmp_path / f"all/{MAIN}.new"
+    folder = tmp_path / "all"
     for old in open_site(3):
         queue = old.perl(None, 0, MAKE)
         for name in names:
             old.space("create", name)
-        with subprocess.Popen(old.words("shutdown", 0, "--save", draft.parent)) as shutdown:
-            with stopped_at(shutdown, draft.parent, b"default"):  # it has listed the spaces
-                for name in names:
-                    old.space("release", name)
-                old.space("create", "late")
+        with subprocess.Popen(old.words("shutdown", 0, "--save", folder)) as shutdown:
+            with stopped_at(shutdown, folder, names[1].encode()):  # it has saved the first
+                ends = {name: subprocess.Popen(old.words("space", 2, "release", name)) for name in names}
+                late = subprocess.Popen(old.words("space", 1, "create", "late"))
+                with contextlib.suppress(subprocess.TimeoutExpired):
+                    ends[names[0]].wait(1)
             assert shutdown.wait(120) == 0
+        left = {name for name, end in ends.items() if end.wait(60) != 0} | ({"late"} if late.wait(60) == 0 else set())
     for new in open_site(3):
-        new.space("restore", draft.parent)
+        new.space("restore", folder)
         assert new.perl(None, 0, FIND) == queue
-        assert "late" in new.listed() and names[-1] not in new.listed()
+        assert set(new.listed()) == left | {"default"}
 
 
 def test_a_crash_in_a_restore_leaves_nothing(tmp_path):

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/codec.h"
+#include "sysv/address.h"
 
 namespace keyspan::node {
 namespace {
@@ -15,6 +16,7 @@ using PageStep = pages::SnapshotOrder::Step;
 constexpr Duration kFirstHold = 800ms;
 constexpr Duration kLongestHold = 13s;
 
+constexpr char kRemoved[] = "it has been removed or replaced";
 constexpr char kShardIsLost[] =
     "a shard is lost, and may have held a part of the space; see `keyspan status`";
 
@@ -85,14 +87,22 @@ void SpaceCopy::bar_locks(std::vector<int32_t> holders) {
 void SpaceCopy::hold() {
   ask_pages(PageStep::Hold, {}, [this](const Answers&) {
     ask_objects(ObjectStep::Hold, {}, [this](const Statuses&) {
-      ask_objects(options_.keeps_still ? ObjectStep::Keep : ObjectStep::Take, {},
-                  std::bind_front(&SpaceCopy::take_pages, this));
+      ask_objects(ObjectStep::Survey, {}, std::bind_front(&SpaceCopy::take_objects, this),
+                  sysv::kSpacesShard);
     });
   });
 }
 
-void SpaceCopy::take_pages(const Statuses& objects) {
-  Outcome outcome;
+// The instant is that of the directory's answer, when every shard is still.
+void SpaceCopy::take_objects(const Statuses& directory) {
+  const std::optional<sysv::SpaceRecord>& space = directory.at(sysv::kSpacesShard).space;
+  if (!space) return fail(kRemoved);
+  ask_objects(options_.keeps_still ? ObjectStep::Keep : ObjectStep::Take, {},
+              std::bind_front(&SpaceCopy::take_pages, this, *space));
+}
+
+void SpaceCopy::take_pages(const sysv::SpaceRecord& space, const Statuses& objects) {
+  Outcome outcome{space};
   for (const auto& [shard, status] : objects) {
     if (status.is_forbidden) return fail("it has objects that you may not read, so only root can save it");
     if (options_.unlocked && !status.holders.empty()) holder_ = status.holders.front();
@@ -150,18 +160,19 @@ void SpaceCopy::fail(const std::string& why) {
 }
 
 void SpaceCopy::ask_objects(ObjectStep step, std::vector<int32_t> holders,
-                            std::function<void(const Statuses&)> next) {
-  const auto hear = [this, attempt = std::weak_ptr(attempt_),
+                            std::function<void(const Statuses&)> next, std::optional<ShardId> only) {
+  const size_t asked = only ? 1 : node_.map().settings.object_shards;
+  const auto hear = [this, asked, attempt = std::weak_ptr(attempt_),
                      next = std::move(next)](const std::vector<sysv::Done>& answers) {
     if (attempt.expired()) return;
     Statuses statuses;
     for (const sysv::Done& answer : answers) {
-      if (answer.value < 0) return fail("it has been removed");
+      if (answer.value < 0) return fail(kRemoved);
       statuses[answer.value] = decode<sysv::CopyStatus>(answer.data).value();
     }
-    statuses.size() == node_.map().settings.object_shards ? next(statuses) : fail(kShardIsLost);
+    statuses.size() == asked ? next(statuses) : fail(kShardIsLost);
   };
-  node_.caller()->ask(sysv::Copy{0, id_, step, who_, std::move(holders), options_.scope}, std::nullopt, hear);
+  node_.caller()->ask(sysv::Copy{0, id_, step, who_, std::move(holders), options_.scope}, only, hear);
 }
 
 void SpaceCopy::ask_pages(PageStep step, Segments segments, std::function<void(const Answers&)> next) {

@@ -11,7 +11,7 @@ namespace keyspan::node {
 // must not outlive the node's incarnation. See journal/decisions/snapshots.md.
 //
 // No program is frozen. The page shards take back all write rights and give out no more, and then the object
-// shards hold all calls. When the last has answered, nothing in the space can change.
+// shards make it still. When the last has answered, nothing in the space can change.
 class SpaceCopy {
  public:
   struct Options {
@@ -27,6 +27,7 @@ class SpaceCopy {
   };
 
   struct Outcome {
+    sysv::SpaceRecord space;
     std::vector<Share> shares;  // that are not empty
     Duration pause{};           // the longest
   };
@@ -58,7 +59,8 @@ class SpaceCopy {
   void flush();
   void bar_locks(std::vector<int32_t> holders);
   void hold();
-  void take_pages(const Statuses& objects);
+  void take_objects(const Statuses& directory);
+  void take_pages(const sysv::SpaceRecord& space, const Statuses& objects);
   void begin_pause();
   void end_pause();
   void end_attempt();
@@ -67,7 +69,7 @@ class SpaceCopy {
 
   // Neither calls `next` once the attempt has ended.
   void ask_objects(sysv::Copy::Step step, std::vector<int32_t> holders,
-                   std::function<void(const Statuses&)> next);
+                   std::function<void(const Statuses&)> next, std::optional<ShardId> only = {});
   void ask_pages(pages::SnapshotOrder::Step step, Segments segments,
                  std::function<void(const Answers&)> next);
 

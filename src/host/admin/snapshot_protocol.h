@@ -43,11 +43,29 @@ struct ReadPiece {
   KS_FIELDS(id, shard, piece)
 };
 
-// Has each node run kWritePartCommand as this user, with its job, which is JSON.
-struct Delegate {
-  std::map<NodeId, std::string> jobs;
+using Pieces = std::vector<std::pair<ShardId, uint64_t>>;  // how many each shard has
 
-  KS_FIELDS(jobs)
+// Has each node run kWritePartCommand as this user, to fill its part of the last copy. The agent has chosen
+// the parts' names, so only one who could make files in the folder can have any written there.
+struct Delegate {
+  std::string folder;
+  uint32_t owner = 0;  // these two are what the folder's file system gives the asker's files
+  uint32_t mode = 0;
+  std::map<NodeId, Pieces> jobs;
+
+  KS_FIELDS(folder, owner, mode, jobs)
+};
+
+inline uint64_t part_of(NodeId node, uint64_t part_seed) { return node ^ part_seed; }
+
+// Has the open Delegate answered at once.
+struct Recall {
+  KS_NO_FIELDS
+};
+
+// For root: no space is made, removed or changed until the connection ends.
+struct FreezeSpaces {
+  KS_NO_FIELDS
 };
 
 // Nothing may follow a Space until it is answered, nor Pages until their Segment is.
@@ -62,7 +80,7 @@ struct Commit {
   KS_NO_FIELDS
 };
 
-using SnapshotRequest = std::variant<CopySpace, ReadPiece, Delegate, Restore, Commit>;
+using SnapshotRequest = std::variant<CopySpace, ReadPiece, Delegate, Restore, Commit, Recall, FreezeSpaces>;
 
 struct SnapshotReply {
   struct Share {
@@ -81,8 +99,9 @@ struct SnapshotReply {
   uint32_t pause_ms = 0;
   std::vector<NodeId> writers;  // that have done their jobs
   uint64_t renumbered = 0;      // objects, after a Commit
+  uint64_t part_seed = 0;
 
-  KS_FIELDS(error, records, id, shares, pause_ms, writers, renumbered)
+  KS_FIELDS(error, records, id, shares, pause_ms, writers, renumbered, part_seed)
 };
 
 }  // namespace keyspan::admin

@@ -185,6 +185,8 @@ void administer(Agent& agent, const Json& request, const admin::Server::Reply& r
   if (command == "activity") return reply(activity(agent));
   if (agent.diagnosis().serve(request, 0, reply)) return;
   if (command == "drain") return drain(agent, request, reply);
+  if (command == "shutdown" && request.contains("saved"))
+    return agent.shut_down_saved(request["saved"], reply);
   if (command == "shutdown") return agent.shutdown().order(reply);
   if (command == "drain-progress")
     return reply(agent.drains().progress(request.at("id"), request.value("shards_only", false)));

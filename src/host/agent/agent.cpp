@@ -73,6 +73,24 @@ void Agent::stop() {
   check_leaving_at_ = Time::min();
 }
 
+// Only the end of the incarnation ends the holds, and the council cannot end it within its lease.
+void Agent::shut_down_saved(SnapshotId last_copy, const Broadcast::Reply& reply) {
+  const auto holds_last = [this, ended = incarnations_ended_] {
+    return ended == incarnations_ended_ && loop_.clock().now() < lease_end_;
+  };
+  if (!serving() || !holds_last() || !snapshots_->keep_holds(last_copy)) {
+    throw std::runtime_error(
+        "this node lost its lease, so jobs may have gone on since they were saved; nothing has been stopped");
+  }
+  shutdown_.order(
+      [holds_last, reply](Broadcast::Json outcome) {
+        outcome["stayed_still"] = holds_last();
+        reply(outcome);
+      },
+      true);
+  let_programs_go();
+}
+
 KeySpaces& Agent::key_spaces() {
   if (!serving()) throw std::runtime_error("this node is not serving: see `keyspan status`");
   return *key_spaces_;
@@ -371,7 +389,7 @@ void Agent::on_programs_gone(const std::string& why) {
   spreader_->on_programs_killed();
   // Saved spaces stay still until every node has killed its programs; check_leaving then ends the
   // incarnation.
-  if (shutdown_.has_begun() && snapshots_->has_copies()) return;
+  if (snapshots_->keeps_holds()) return;
   const Member* self = node_.map().find(node_.id());
   const bool may_save = hands_over() && self != nullptr && self->incarnation != kNoIncarnation;
   if (!may_save || !(ending_ || draining_)) {

@@ -57,6 +57,13 @@ class Agent final : public os::Task, node::Host {
   // finish is given up only if that loses no shard.
   void stop();
 
+  // Shuts the cluster down if the holds of this snapshot last, and else throws. The reply's `stayed_still`
+  // says whether they lasted until every node had confirmed.
+  void shut_down_saved(SnapshotId last_copy, const Broadcast::Reply& reply);
+
+  // No call or exit of the killed programs waits for the cluster any longer.
+  void let_programs_go();
+
   // Whether a program started now would be served.
   bool serving() const { return warden_ && !warden_->frozen() && !killing_; }
   bool has_programs() const { return warden_ && !programs_gone_; }
@@ -98,7 +105,6 @@ class Agent final : public os::Task, node::Host {
   void serve(PidRange pids);
   void stop_serving();
   void apply_limits();
-  void let_programs_go();
   void kill_programs(const std::string& why);
   void revive_everywhere(pages::SegmentId segment, std::function<void()> done);
   void follow_drain();

@@ -149,7 +149,11 @@ void Diagnosis::answer(const Json& question, const Reply& reply) {
   if (command == "last-steps") return reply(agent_.drains().last_steps());
   if (command == "room") return reply(describe_room(agent_.node(), question.at("leaver")));
   if (command == "who-stays") return reply(agent_.last_copies().answer(question));
-  if (command == "shutdown") return reply(agent_.shutdown().obey());
+  if (command == "shutdown") {
+    const Json confirmation = agent_.shutdown().obey();
+    if (question.at("is_saved")) agent_.let_programs_go();  // the holds could keep them back
+    return reply(confirmation);
+  }
   if (command == "orphans") return reply(agent_.orphans().attached_here());
   if (agent_.server() == nullptr) return reply(Json::object());
   if (command == admin::kWritePartCommand) return agent_.snapshots()->write_part(question, reply);

@@ -30,8 +30,9 @@ std::string amount_text(const std::string& name, uint64_t value) {
 
 std::string explain(const sysv::SpaceCall& call, const sysv::Result& result) {
   const int64_t error = result.value;
-  const auto [obstacle, value] =
-      *decode<sysv::Overrides>(result.data).value_or(sysv::Overrides{{"", 0}}).begin();
+  sysv::Overrides obstacles = decode<sysv::Overrides>(result.data).value_or(sysv::Overrides());
+  if (obstacles.empty()) obstacles[""] = 0;
+  const auto& [obstacle, value] = *obstacles.begin();
   const std::string amount = amount_text(obstacle, value);
   const std::string name = fmt::format("{:?}", call.name);
   switch (-error) {
@@ -199,14 +200,21 @@ void KeySpaces::publish_limits() try {
   os::warn_sparingly(fmt::format("cannot show a key space's limits in /proc: {}", error.what()));
 }
 
-// It takes no turn, since it must not be refused.
 void KeySpaces::leave(const Use& use) {
   uses_.erase(use.space);
   const auto is_namesake = [&](const auto& other) { return other.second.lock()->name == use.name; };
   if (std::error_code stays; std::ranges::none_of(uses_, is_namesake))
     std::filesystem::remove_all(warden::limits_folder(run_dir_, use.name), stays);
-  const sysv::SpaceCall call{.verb = Verb::Leave, .space = use.space, .entries = use.entries};
+  tell({.verb = Verb::Leave, .space = use.space, .entries = use.entries});
+}
+
+void KeySpaces::tell(const sysv::SpaceCall& call) {
   open_[node_.caller()->call({}, call, *this)] = [](const sysv::Result&) {};
+}
+
+std::shared_ptr<void> KeySpaces::freeze(uint64_t number, Done done) {
+  ask({}, {.verb = Verb::Freeze, .number = number}, std::move(done));
+  return {this, [this, number](void*) { tell({.verb = Verb::Thaw, .number = number}); }};
 }
 
 void KeySpaces::enter(pid_t runner, const std::string& name,

@@ -43,6 +43,12 @@ class KeySpaces final : sysv::Waiter {
   using Done = std::function<void(const sysv::Result&)>;
   void ask(sysv::Credentials who, sysv::SpaceCall call, Done done);
 
+  // It takes no turn, since it must not be refused.
+  void tell(const sysv::SpaceCall& call);
+
+  // Has the directory put off all changes while the result exists, which must not outlive this.
+  std::shared_ptr<void> freeze(uint64_t number, Done done);
+
  private:
   struct Use;
 

@@ -27,8 +27,7 @@ std::string refusal_text(int64_t error) {
 }  // namespace
 
 Restoration::~Restoration() {
-  if (!serving_.expired())
-    spaces_.ask({}, {.verb = Verb::Abort, .number = number_}, [](const sysv::Result&) {});
+  if (!serving_.expired()) spaces_.tell({.verb = Verb::Abort, .number = number_});
 }
 
 void Restoration::add(const admin::Restore& request, const Reply& reply) {

@@ -29,7 +29,8 @@ NodeId read_shutdown_note(const std::filesystem::path& data_dir) {
   return node;
 }
 
-void Shutdown::order(Broadcast::Reply reply) {
+void Shutdown::order(Broadcast::Reply reply, bool is_saved) {
+  is_saved_ |= is_saved;
   operators_.push_back(std::move(reply));
   give_up_at_ = clock_.now() + Headway::kAnswerPatience;
   confirmed_.insert(node_.id());
@@ -48,7 +49,7 @@ Broadcast::Json Shutdown::obey() {
 bool Shutdown::advance() {
   if (operators_.empty()) return clock_.now() >= ends_at_;
   if (!std::exchange(asking_, true))
-    broadcast_.ask({{"command", "shutdown"}, {"user", 0}}, kRound,
+    broadcast_.ask({{"command", "shutdown"}, {"user", 0}, {"is_saved", is_saved_}}, kRound,
                    std::bind_front(&Shutdown::on_answers, this));
   return false;
 }

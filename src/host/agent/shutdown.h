@@ -21,7 +21,7 @@ class Shutdown {
       : node_(node), clock_(clock), broadcast_(broadcast), stop_(std::move(stop)) {}
 
   // Passes an operator's order to every member. The reply names those that did not confirm it.
-  void order(Broadcast::Reply reply);
+  void order(Broadcast::Reply reply, bool is_saved = false);
   Broadcast::Json obey();
 
   bool has_begun() const { return ends_at_ != kNever; }
@@ -40,6 +40,7 @@ class Shutdown {
 
   std::vector<Broadcast::Reply> operators_;
   absl::flat_hash_set<NodeId> confirmed_;
+  bool is_saved_ = false;
   bool asking_ = false;
   Time give_up_at_;
 };

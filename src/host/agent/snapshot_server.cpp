@@ -1,11 +1,13 @@
 #include "agent/snapshot_server.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <spawn.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 
+#include "admin/part_order.h"
 #include "base/codec.h"
 #include "os/pidfd.h"
 #include "os/unix_socket.h"
@@ -141,15 +143,18 @@ void SnapshotServer::copy(Client& client, const admin::CopySpace& request, const
                           const Reply& reply) {
   if (client.who.uid != 0 && (request.keeps_still || !client.copies.empty()))
     return reply({"only root may save several spaces at once, or keep one still"});
-  SnapshotId secret = 0;
-  os::must(getentropy(&secret, sizeof secret), "cannot get random bytes");
-  const auto done = [this, secret, space, reply](const absl::StatusOr<node::SpaceCopy::Outcome>& outcome) {
+  for (uint64_t* secret : {&client.last_copy, &client.part_seed})
+    os::must(getentropy(secret, sizeof *secret), "cannot get random bytes");
+  const auto done = [this, secret = client.last_copy, seed = client.part_seed, name = space.name,
+                     reply](const absl::StatusOr<node::SpaceCopy::Outcome>& outcome) {
     if (!outcome.ok())
-      return reply({fmt::format("cannot save the space {:?}: {}", space.name,
-                                std::string(outcome.status().message()))});
-    admin::SnapshotReply copied{.id = secret, .pause_ms = static_cast<uint32_t>(outcome->pause / 1ms)};
-    copied.records.emplace_back(snapshot::Space{space.name, sysv::salt_of(space.id), space.owner,
-                                                space.guests.users, space.guests.groups, space.overrides});
+      return reply(
+          {fmt::format("cannot save the space {:?}: {}", name, std::string(outcome.status().message()))});
+    admin::SnapshotReply copied{
+        .id = secret, .pause_ms = static_cast<uint32_t>(outcome->pause / 1ms), .part_seed = seed};
+    const sysv::SpaceRecord& then = outcome->space;
+    copied.records.emplace_back(snapshot::Space{then.name, sysv::salt_of(then.id), then.owner,
+                                                then.guests.users, then.guests.groups, then.overrides});
     for (const node::SpaceCopy::Share& share : outcome->shares) {
       const Chain& chain = node_.map().shards.at(share.shard).chain;
       copied.shares.push_back({share.shard, chain.empty() ? kNoNode : chain.back(), share.pieces,
@@ -160,7 +165,7 @@ void SnapshotServer::copy(Client& client, const admin::CopySpace& request, const
   sysv::Credentials who = client.who;
   who.space = space.id;
   client.copies.push_back(std::make_unique<node::SpaceCopy>(
-      node_, loop_.clock(), secret, who,
+      node_, loop_.clock(), client.last_copy, who,
       node::SpaceCopy::Options{request.unlocked, request.keeps_still, request.scope}, request.patience_s * 1s,
       done));
 }
@@ -178,23 +183,47 @@ void SnapshotServer::serve(uint64_t /*id*/, const admin::ReadPiece& request, con
 }
 
 void SnapshotServer::serve(uint64_t id, const admin::Delegate& request, const Reply& reply) {
-  const sysv::Credentials& who = clients_.at(id).who;
-  if (clients_.at(id).copies.empty()) return reply({"no space has been copied"});
-  const auto outcome = std::make_shared<admin::SnapshotReply>();
-  const std::shared_ptr<void> last(nullptr, [outcome, reply](void*) { reply(*outcome); });
-  for (const auto& [node, job] : request.jobs) {
-    const Member* member = node_.map().find(node);
-    if (member == nullptr || member->suspected || !Broadcast::Json::accept(job)) continue;
-    const auto hear = [outcome, last, node = node](const Broadcast::Json& answers) {
-      if (!answers.empty() && answers.front().value("written", false)) outcome->writers.push_back(node);
+  Client& client = clients_.at(id);
+  const sysv::Credentials& who = client.who;
+  if (client.copies.empty()) return reply({"no space has been copied"});
+  const auto delegation = std::make_shared<Delegation>(reply);
+  client.delegation = delegation;
+  for (const auto& [node, member] : node_.map().members) {
+    if (member.suspected || !request.jobs.contains(node)) continue;
+    const std::optional<admin::PartOrder> order = admin::order_for(
+        node, request, client.last_copy, client.part_seed, node_.map().settings.shard_count());
+    if (!order) continue;
+    const auto hear = [delegation, node = node](const Broadcast::Json& answers) {
+      if (!answers.empty() && answers.front().value("written", false)) delegation->writers.push_back(node);
     };
     broadcast_.ask({{"command", admin::kWritePartCommand},
                     {"user", who.uid},
                     {"group", who.gid},
                     {"groups", who.groups},
-                    {"job", job}},
+                    {"job", *order}},
                    24h, hear, node);
   }
+}
+
+void SnapshotServer::serve(uint64_t id, const admin::Recall& /*request*/, const Reply& reply) {
+  if (const auto delegation = clients_.at(id).delegation.lock()) delegation->answer();
+  reply({});
+}
+
+void SnapshotServer::serve(uint64_t id, const admin::FreezeSpaces& /*request*/, const Reply& reply) {
+  Client& client = clients_.at(id);
+  if (client.who.uid != 0 || client.freeze) return reply({"only root may freeze the spaces, and only once"});
+  client.freeze = spaces_.freeze(
+      id, [reply](const sysv::Result& result) { reply({result.value < 0 ? explain({}, result) : ""}); });
+}
+
+bool SnapshotServer::keep_holds(SnapshotId last_copy) {
+  for (auto& [id, client] : clients_) {
+    if (!client.freeze || client.last_copy != last_copy) continue;
+    kept_.emplace_back(std::exchange(client.copies, {}), std::exchange(client.freeze, nullptr));
+    return true;
+  }
+  return false;
 }
 
 // A process of its own does it, which takes the user's rights, and which a hung disk can hold up harmlessly.
@@ -211,6 +240,7 @@ void SnapshotServer::write_part(const Broadcast::Json& question, const Broadcast
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_adddup2(&actions, input.get(), STDIN_FILENO);
+  posix_spawn_file_actions_addopen(&actions, STDERR_FILENO, "/dev/null", O_WRONLY, 0);
   pid_t pid = 0;
   const int error = posix_spawn(&pid, pointers[0], &actions, nullptr, pointers.data(), &pointers.back());
   posix_spawn_file_actions_destroy(&actions);
@@ -219,6 +249,7 @@ void SnapshotServer::write_part(const Broadcast::Json& question, const Broadcast
   writer.watch = loop_.watch(writer.pidfd.get(), EPOLLIN, [this, pid, reply](uint32_t) {
     int status = -1;
     waitpid(pid, &status, WNOHANG);
+    if (status != 0) os::warn_sparingly("cannot write a part of a snapshot here, so its command will");
     reply({{"written", status == 0}});
     writers_.erase(pid_t{pid});
   });

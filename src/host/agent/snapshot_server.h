@@ -19,15 +19,28 @@ class SnapshotServer {
   // Another node's admin::Delegate.
   void write_part(const Broadcast::Json& question, const Broadcast::Reply& reply);
 
-  bool has_copies() const {
-    return std::ranges::any_of(clients_, [](const auto& client) { return !client.second.copies.empty(); });
-  }
+  // Keeps the holds of the connection whose last copy this is, until the incarnation ends. False if they are
+  // gone.
+  bool keep_holds(SnapshotId last_copy);
+  bool keeps_holds() const { return !kept_.empty(); }
 
   Time next_deadline() const;
   void tick();
 
  private:
   using Reply = Restoration::Reply;
+  using Copies = std::vector<std::unique_ptr<node::SpaceCopy>>;
+
+  // It is answered when the last node has, if not before.
+  struct Delegation {
+    ~Delegation() { answer(); }
+    void answer() {
+      if (reply) std::exchange(reply, nullptr)({.writers = writers});
+    }
+
+    Reply reply;
+    std::vector<NodeId> writers;
+  };
 
   struct Client {
     sysv::Credentials who;
@@ -39,7 +52,11 @@ class SnapshotServer {
     size_t received = 0;
     uint64_t answered = 0;                     // requests whose replies have left
     std::deque<std::optional<Bytes>> replies;  // to the others
-    std::vector<std::unique_ptr<node::SpaceCopy>> copies;
+    Copies copies;
+    SnapshotId last_copy = 0;
+    uint64_t part_seed = 0;
+    std::weak_ptr<Delegation> delegation;
+    std::shared_ptr<void> freeze;
     std::shared_ptr<Restoration> restoration;
   };
 
@@ -63,6 +80,8 @@ class SnapshotServer {
   void serve(uint64_t id, const admin::Delegate& request, const Reply& reply);
   void serve(uint64_t id, const admin::Restore& request, const Reply& reply);
   void serve(uint64_t id, const admin::Commit& request, const Reply& reply);
+  void serve(uint64_t id, const admin::Recall& request, const Reply& reply);
+  void serve(uint64_t id, const admin::FreezeSpaces& request, const Reply& reply);
   void copy(Client& client, const admin::CopySpace& request, const sysv::SpaceRecord& space,
             const Reply& reply);
   Restoration& restoration_of(uint64_t id);
@@ -78,6 +97,7 @@ class SnapshotServer {
   Turns connections_{16};
   Turns parts_{8};
   std::map<uint64_t, Client> clients_;
+  std::vector<std::pair<Copies, std::shared_ptr<void>>> kept_;
   uint64_t last_client_ = 0;
   std::map<pid_t, Writer> writers_;
   bool is_evicting_ = false;

@@ -18,11 +18,12 @@ constexpr auto kPatience = 60s;
 void shut_down(const Target& target, const std::optional<std::string>& folder) {
   const std::filesystem::path agent = target.run_dir();
   std::optional<SnapshotLink> keeps_still;
+  Json order{{"command", "shutdown"}};
   if (folder) {
     ask_agent(agent, {{"command", "status"}});  // which only root may
-    keeps_still = save_cluster(agent, *folder);
+    order["saved"] = save_cluster(keeps_still.emplace(agent), agent, *folder);
   }
-  const Json outcome = ask_agent(agent, {{"command", "shutdown"}}, kPatience);
+  const Json outcome = ask_agent(agent, order, kPatience);
   while (try_status(agent, kPatience)) std::this_thread::sleep_for(100ms);
   const int stopped = outcome.at("stopped");
   fmt::print("{} {} shut down\n", stopped, stopped == 1 ? "node has" : "nodes have");
@@ -37,6 +38,9 @@ void shut_down(const Target& target, const std::optional<std::string>& folder) {
         fmt::format("no answer came from {}; run `keyspan shutdown` wherever an agent still runs",
                     fmt::join(silent, ", ")));
   }
+  if (folder && !outcome.at("stayed_still"))
+    throw std::runtime_error(
+        "this node lost its lease as it stopped, so the snapshot may miss the jobs' last calls");
 }
 
 }  // namespace

@@ -4,9 +4,9 @@
 
 #include <grp.h>
 
-#include <deque>
 #include <iostream>
 
+#include "admin/part_order.h"
 #include "cli/commands.h"
 #include "cli/progress.h"
 #include "cli/snapshot_folder.h"
@@ -22,20 +22,20 @@ constexpr uint32_t kUsualPatience = 120;  // seconds
 // A node with less than this is not worth a process and a file.
 constexpr uint64_t kLeastToDelegate = 4 << 20;
 
+// When no part has grown for so long, the command fetches the unfinished ones itself.
+constexpr std::chrono::seconds kWritersPatience(15);
+
 // What is to go into one file.
 struct Job {
   SnapshotId id = 0;
-  std::vector<std::pair<ShardId, uint64_t>> pieces;  // how many each shard has
+  admin::Pieces pieces;
   uint64_t page_bytes = 0;
-  std::vector<uint8_t> folder;  // a path need not be UTF-8
-  uint64_t part = 0;
 
   void add(const Job& other) {
     pieces.insert(pieces.end(), other.pieces.begin(), other.pieces.end());
     page_bytes += other.page_bytes;
   }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Job, id, pieces, folder, part)
 
 void copy_pieces(SnapshotLink& link, const Job& job, SnapshotFile& file,
                  const std::function<void()>& meanwhile) {
@@ -52,36 +52,49 @@ void copy_pieces(SnapshotLink& link, const Job& job, SnapshotFile& file,
 
 // Each node writes the pages that it holds. What it cannot, because the folder is not shared or the node
 // fails, comes through this one.
-void write_pages(SnapshotLink& link, NewSnapshot& saved, SnapshotId id, std::map<NodeId, Job> jobs,
-                 const std::function<void()>& meanwhile) {
-  admin::Delegate delegate;
-  for (auto& [node, job] : jobs) {
+void write_pages(SnapshotLink& link, NewSnapshot& saved, const admin::SnapshotReply& copied,
+                 std::map<NodeId, Job> jobs, const std::function<void()>& meanwhile) {
+  admin::Delegate delegate{saved.folder(), saved.ownership().owner, saved.ownership().mode};
+  for (const auto& [node, job] : jobs) {
     if (job.page_bytes < kLeastToDelegate) continue;
-    job.id = id;
-    job.folder.assign(saved.folder().native().begin(), saved.folder().native().end());
-    job.part = saved.add_part();
-    delegate.jobs[node] = nlohmann::json(job).dump();
+    saved.add_part(admin::part_of(node, copied.part_seed));
+    delegate.jobs[node] = job.pieces;
   }
   link.send(delegate, [&](const admin::SnapshotReply& reply) {
-    for (const NodeId node : reply.writers)
-      saved.main_file().write(snapshot::Part{jobs.extract(node).mapped().part});
+    for (const NodeId node : reply.writers) {
+      saved.main_file().write(snapshot::Part{admin::part_of(node, copied.part_seed)});
+      jobs.erase(node);
+    }
   });
-  link.finish(meanwhile);
+  uint64_t written = 0;
+  auto grew_at = std::chrono::steady_clock::now();
+  bool has_recalled = false;
+  link.finish([&] {
+    const auto now = std::chrono::steady_clock::now();
+    if (const uint64_t bytes = saved.bytes_in_parts(); std::exchange(written, bytes) != bytes) grew_at = now;
+    if (now > grew_at + kWritersPatience && !std::exchange(has_recalled, true)) link.send(admin::Recall());
+    meanwhile();
+  });
   if (jobs.empty()) return;
 
-  Job rest{.id = id, .part = saved.add_part()};
+  Job rest{copied.id};
   for (const auto& [node, job] : jobs) {
-    if (job.part != 0) saved.remove_part(job.part);
+    if (delegate.jobs.contains(node)) saved.remove_part(admin::part_of(node, copied.part_seed));
     rest.add(job);
   }
-  SnapshotFile file(saved.folder(), rest.part);
+  const uint64_t part = admin::part_of(kNoNode, copied.part_seed);
+  SnapshotFile file(saved.add_part(part), saved.folder(), part);
   copy_pieces(link, rest, file, meanwhile);
   file.finish();
-  saved.main_file().write(snapshot::Part{rest.part});
+  saved.main_file().write(snapshot::Part{part});
 }
 
-// Gives the line that reports it.
-std::string save_space(SnapshotLink& link, NewSnapshot& saved, const admin::CopySpace& request) {
+struct SavedSpace {
+  SnapshotId copy = 0;
+  std::string report;  // a line
+};
+
+SavedSpace save_space(SnapshotLink& link, NewSnapshot& saved, const admin::CopySpace& request) {
   const admin::SnapshotReply copied = link.ask(request);
   Job objects{copied.id};
   std::map<NodeId, Job> pages;
@@ -99,10 +112,11 @@ std::string save_space(SnapshotLink& link, NewSnapshot& saved, const admin::Copy
   };
   if (request.scope != Scope::Cluster) saved.main_file().write(copied.records.at(0));
   copy_pieces(link, objects, saved.main_file(), show);
-  write_pages(link, saved, copied.id, std::move(pages), show);
-  return fmt::format(
-      "saved {}, with {:.1f} MB of pages{}\n", request.name, static_cast<double>(bytes) / (1 << 20),
-      request.keeps_still ? "" : fmt::format("; it paused for at most {} ms", copied.pause_ms));
+  write_pages(link, saved, copied, std::move(pages), show);
+  return {copied.id,
+          fmt::format(
+              "saved {}, with {:.1f} MB of pages{}\n", request.name, static_cast<double>(bytes) / (1 << 20),
+              request.keeps_still ? "" : fmt::format("; it paused for at most {} ms", copied.pause_ms))};
 }
 
 // An agent starts it, as root.
@@ -112,57 +126,36 @@ void write_part(const fs::path& run_dir) {
   os::must(setgroups(groups.size(), groups.data()), "cannot take the user's groups");
   os::must(setgid(order.at("group")), "cannot take the user's group");
   os::must(setuid(order.at("user")), "cannot become the user");
-  const Job job = nlohmann::json::parse(order.at("job").get<std::string>());
-  SnapshotFile file(std::string(job.folder.begin(), job.folder.end()), job.part);
+  const admin::PartOrder job = order.at("job");
+  const fs::path folder = std::string(job.folder.begin(), job.folder.end());
+  SnapshotFile file(open_part(folder, job.part, {job.owner, job.mode}), folder, job.part);
   SnapshotLink link(run_dir);
-  copy_pieces(link, job, file, [] {});
+  copy_pieces(link, {job.id, job.pieces}, file, [] {});
   file.finish();
 }
 
 }  // namespace
 
-SnapshotLink save_cluster(const fs::path& run_dir, const fs::path& folder) {
+SnapshotId save_cluster(SnapshotLink& link, const fs::path& run_dir, const fs::path& folder) {
   const auto ask = [&](const Json& request) {
     return ask_agent(run_dir, request, std::chrono::seconds(kUsualPatience), admin::kUsersSocket);
   };
-  SnapshotLink link(run_dir);
   NewSnapshot saved(folder);
+  link.ask(admin::FreezeSpaces());
   const Json policy = ask({{"command", "set-defaults"}, {"name", ""}});
   snapshot::Policy record;
   policy.at("defaults").get_to(record.defaults);
   policy.at("caps").get_to(record.caps);
   saved.main_file().write(record);
-  std::set<std::string> done;
-  const auto list_unsaved = [&] {
-    std::deque<std::string> names;
-    for (const Json listed = ask({{"command", "list-spaces"}}); const Json& space : listed.at("spaces")) {
-      if (std::string name = space.at("name"); !done.contains(name)) names.push_back(std::move(name));
-    }
-    return names;
-  };
   std::string report;
-  // Jobs begin and end meanwhile.
-  for (std::deque<std::string> unsaved = list_unsaved(); !unsaved.empty();) {
-    const std::string name = unsaved.front();
-    unsaved.pop_front();
-    const SnapshotFile::Mark start = saved.main_file().mark();
-    try {
-      report += save_space(link, saved, {name, false, true, kUsualPatience, Scope::Space});
-      done.insert(name);
-    } catch (const SnapshotLink::Refusal&) {
-      unsaved = list_unsaved();
-      if (std::ranges::count(unsaved, name) != 0) throw;
-      link.discard_replies();
-      saved.main_file().go_back_to(start);
-    }
-    if (unsaved.empty()) unsaved = list_unsaved();
-  }
+  for (const Json listed = ask({{"command", "list-spaces"}}); const Json& space : listed.at("spaces"))
+    report += save_space(link, saved, {space.at("name"), false, true, kUsualPatience, Scope::Space}).report;
   // Last, so that every key of the spaces has its record.
-  save_space(link, saved,
-             {std::string(sysv::kDefaultSpaceName), false, true, kUsualPatience, Scope::Cluster});
+  const SavedSpace last = save_space(
+      link, saved, {std::string(sysv::kDefaultSpaceName), false, true, kUsualPatience, Scope::Cluster});
   saved.commit();
   fmt::print("{}", report);
-  return link;
+  return last.copy;
 }
 
 void add_snapshot(CLI::App& space, const std::shared_ptr<const Target>& target) {
@@ -184,7 +177,7 @@ void add_snapshot(CLI::App& space, const std::shared_ptr<const Target>& target) 
   command->callback([target, options] {
     SnapshotLink link(target->run_dir());
     NewSnapshot saved(options->folder);
-    const std::string report = save_space(link, saved, options->request);
+    const std::string report = save_space(link, saved, options->request).report;
     saved.commit();
     fmt::print("{}", report);
   });

@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 
 #include <csignal>
+#include <regex>
 
 #include "os/write_bytes.h"
 
@@ -24,8 +25,13 @@ fs::path path_of(const fs::path& folder, uint64_t number) {
   return folder / (number == kMainFile ? kMainName : fmt::format("{}{:016x}", kPartPrefix, number));
 }
 
-fs::path draft_of(const fs::path& folder, uint64_t number) {
-  return path_of(folder, number) += number == kMainFile ? ".new" : "";
+std::set<fs::path> files_like(const fs::path& folder, const std::string& pattern) {
+  const std::regex name(pattern);
+  std::set<fs::path> found;
+  for (const fs::path& file : fs::directory_iterator(folder)) {
+    if (std::regex_match(file.filename().string(), name)) found.insert(file);
+  }
+  return found;
 }
 
 std::string cannot(const char* verb, const fs::path& path) {
@@ -47,24 +53,35 @@ os::Fd open_regular(const fs::path& path, int flags, struct stat& status) {
   return file;
 }
 
-os::Fd open_draft(const fs::path& path) {
-  struct stat status{};
-  os::Fd file = open_regular(path, O_WRONLY | O_NOFOLLOW, status);
-  if (status.st_size != 0 || status.st_nlink != 1)
-    throw std::runtime_error(
-        fmt::format("{:?} is not the file that was made for the snapshot", path.string()));
-  std::signal(SIGXFSZ, SIG_IGN);
-  return file;
+os::Fd make_file(const fs::path& path) {
+  return os::Fd(
+      os::must(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600), cannot("write", path)));
 }
 
 }  // namespace
+
+os::Fd open_part(const fs::path& folder, uint64_t number, const Ownership& expected) {
+  const fs::path path = path_of(folder, number);
+  struct stat status{};
+  os::Fd file = open_regular(path, O_WRONLY | O_NOFOLLOW, status);
+  if (status.st_size != 0 || status.st_nlink != 1 || status.st_uid != expected.owner ||
+      status.st_mode != expected.mode)
+    throw std::runtime_error(
+        fmt::format("{:?} is not the file that was made for the snapshot", path.string()));
+  return file;
+}
 
 void read_snapshot_file(const fs::path& folder, uint64_t number, bool trusts,
                         const std::function<void(snapshot::Record)>& take) {
   const fs::path path = path_of(folder, number);
   struct stat status{};
-  const os::Fd file = open_regular(path, O_RDONLY, status);
-  if (geteuid() == 0 && !trusts && (status.st_uid != 0 || (status.st_mode & (S_IWGRP | S_IWOTH)) != 0)) {
+  const bool is_wary = geteuid() == 0 && !trusts;
+  // A link could lead to a user's file that looks like root's, as some in /proc do.
+  if (is_wary && fs::is_symlink(path))
+    throw std::runtime_error(
+        fmt::format("{:?} is a link, which root follows only with --trust", path.string()));
+  const os::Fd file = open_regular(path, O_RDONLY | (is_wary ? O_NOFOLLOW : 0), status);
+  if (is_wary && (status.st_uid != 0 || (status.st_mode & (S_IWGRP | S_IWOTH)) != 0)) {
     throw std::runtime_error(
         fmt::format("others than root can write {:?}, and could have put any user's objects in it; let its "
                     "owner restore it, "
@@ -92,10 +109,12 @@ void read_snapshot_file(const fs::path& folder, uint64_t number, bool trusts,
   while (std::optional<snapshot::Record> record = next()) take(std::move(*record));
 }
 
-SnapshotFile::SnapshotFile(const fs::path& folder, uint64_t number)
-    : failure_(cannot("write", draft_of(folder, number))),
-      file_(open_draft(draft_of(folder, number))),
-      records_(number, std::bind_front(&SnapshotFile::append, this)) {}
+SnapshotFile::SnapshotFile(os::Fd file, const fs::path& folder, uint64_t number)
+    : failure_(cannot("write", path_of(folder, number))),
+      file_(std::move(file)),
+      records_(number, std::bind_front(&SnapshotFile::append, this)) {
+  std::signal(SIGXFSZ, SIG_IGN);
+}
 
 void SnapshotFile::append(Bytes bytes) {
   unsynced_ += bytes.size();
@@ -103,16 +122,6 @@ void SnapshotFile::append(Bytes bytes) {
   if (unsynced_ < kSyncStride) return;
   sync_file_range(file_.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
   unsynced_ = 0;
-}
-
-SnapshotFile::Mark SnapshotFile::mark() const {
-  return {os::must(lseek(file_.get(), 0, SEEK_CUR), failure_), records_};
-}
-
-void SnapshotFile::go_back_to(const Mark& mark) {
-  os::must(ftruncate(file_.get(), mark.offset), failure_);
-  os::must(lseek(file_.get(), mark.offset, SEEK_SET), failure_);
-  records_ = mark.records;
 }
 
 void SnapshotFile::finish() {
@@ -130,75 +139,77 @@ NewSnapshot::NewSnapshot(const fs::path& folder) : folder_(fs::absolute(folder))
   const fs::path lock = path_of(folder_, kMainFile) += ".lock";
   lock_ = os::Fd(os::must(open(lock.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600),
                           cannot("write in", folder_)));
+  // Where locks work, the later of two commands fails, and not the earlier. No file depends on that.
   if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK)
     throw std::runtime_error(fmt::format("another snapshot is being written to {:?}", folder_.string()));
-  if (fs::exists(fs::symlink_status(draft_of(folder_, kMainFile)))) remove_unfinished();
-  make_file(kMainFile);
-  main_file_.emplace(folder_, kMainFile);
+  sweep();
+  uint64_t number = 0;
+  os::must(getentropy(&number, sizeof number), "cannot get random bytes");
+  draft_ = folder_ / fmt::format("{}.new-{:016x}", kMainName, number);
+  os::Fd file = make_file(draft_);
+  struct stat status{};
+  os::must(fstat(file.get(), &status), cannot("write", draft_));
+  ownership_ = {status.st_uid, status.st_mode};
+  main_file_.emplace(std::move(file), folder_, kMainFile);
 }
 
-NewSnapshot::~NewSnapshot() {
-  for (const fs::path& file : files_) unlink(file.c_str());
+// A rename that has reported an error may still have happened.
+NewSnapshot::~NewSnapshot() { remove_unless_named({draft_}, parts_); }
+
+// Removes what earlier snapshots and killed commands have left. A draft is older than its parts, so the
+// drafts are listed second.
+void NewSnapshot::sweep() const {
+  std::set<fs::path> parts = files_like(folder_, fmt::format("{}[0-9a-f]{{16}}", kPartPrefix));
+  remove_unless_named(files_like(folder_, fmt::format("{}\\.new(-[0-9a-f]{{16}})?", kMainName)),
+                      std::move(parts));
 }
 
-// What a killed command left may fill the room that this one needs.
-void NewSnapshot::remove_unfinished() {
-  try {
-    std::set<fs::path> named;
-    if (fs::exists(path_of(folder_, kMainFile))) {
-      read_snapshot_file(folder_, kMainFile, true, [&](const snapshot::Record& record) {
-        if (const auto* part = std::get_if<snapshot::Part>(&record))
-          named.insert(path_of(folder_, part->number));
-      });
-    }
-    remove_parts_except(named);
-  } catch (const std::runtime_error& error) {
-    fmt::print(stderr, "keyspan: an unfinished snapshot's files stay for now: {}\n", error.what());
+// `drafts` has all that could name one of the parts. Once they are gone, no command can commit them, even if
+// it still runs. So a part that the main file does not name then will never be needed.
+void NewSnapshot::remove_unless_named(const std::set<fs::path>& drafts, std::set<fs::path> parts) const try {
+  for (const fs::path& draft : drafts) fs::remove(draft);
+  if (!parts.empty() && fs::exists(path_of(folder_, kMainFile))) {
+    read_snapshot_file(folder_, kMainFile, true, [&](const snapshot::Record& record) {
+      if (const auto* part = std::get_if<snapshot::Part>(&record))
+        parts.erase(path_of(folder_, part->number));
+    });
   }
-  fs::remove(draft_of(folder_, kMainFile));
+  for (const fs::path& part : parts) unlink(part.c_str());
+} catch (const std::runtime_error& error) {
+  fmt::print(stderr, "keyspan: files that may be left over stay for now: {}\n", error.what());
 }
 
-void NewSnapshot::remove_parts_except(const std::set<fs::path>& kept) const {
-  for (const fs::path& file : fs::directory_iterator(folder_)) {
-    if (file.filename().string().starts_with(kPartPrefix) && !kept.contains(file)) unlink(file.c_str());
-  }
-}
-
-void NewSnapshot::make_file(uint64_t number) {
-  const fs::path path = draft_of(folder_, number);
-  const os::Fd file(
-      os::must(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600), cannot("write", path)));
-  files_.insert(path);
-}
-
-uint64_t NewSnapshot::add_part() {
-  uint64_t number = kMainFile;
-  while (number == kMainFile) os::must(getentropy(&number, sizeof number), "cannot get random bytes");
-  make_file(number);
-  return number;
+os::Fd NewSnapshot::add_part(uint64_t number) {
+  os::Fd file = make_file(path_of(folder_, number));
+  parts_.insert(path_of(folder_, number));
+  return file;
 }
 
 void NewSnapshot::remove_part(uint64_t number) {
   fs::remove(path_of(folder_, number));
-  files_.erase(path_of(folder_, number));
+  parts_.erase(path_of(folder_, number));
 }
 
+// Unlike stat, opening makes NFS ask its server.
 uint64_t NewSnapshot::bytes_in_parts() const {
   uint64_t bytes = 0;
-  for (const fs::path& file : files_) {
-    if (file != draft_of(folder_, kMainFile)) bytes += fs::file_size(file);
+  for (const fs::path& part : parts_) {
+    struct stat status{};
+    open_regular(part, O_RDONLY | O_NOFOLLOW, status);
+    bytes += status.st_size;
   }
   return bytes;
 }
 
-// The parts of the snapshot before go last.
 void NewSnapshot::commit() {
   main_file_->finish();
   sync_folder(folder_);
-  fs::rename(draft_of(folder_, kMainFile), path_of(folder_, kMainFile));
-  const std::set<fs::path> own = std::exchange(files_, {});
+  if (!fs::exists(draft_))
+    throw std::runtime_error(fmt::format("another snapshot has taken over {:?}", folder_.string()));
+  fs::rename(draft_, path_of(folder_, kMainFile));
+  parts_.clear();
   sync_folder(folder_);
-  remove_parts_except(own);
+  sweep();
 }
 
 }  // namespace keyspan::cli

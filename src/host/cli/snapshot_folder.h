@@ -16,20 +16,20 @@ inline constexpr uint64_t kMainFile = 0;  // in place of a part's number
 void read_snapshot_file(const std::filesystem::path& folder, uint64_t number, bool trusts,
                         const std::function<void(snapshot::Record)>& take);
 
-// Fills a file that a NewSnapshot has made, perhaps on another machine.
+struct Ownership {
+  uint32_t owner = 0;
+  uint32_t mode = 0;
+};
+
+// Opens a part that a NewSnapshot has made, perhaps on another machine, unless someone has replaced it.
+os::Fd open_part(const std::filesystem::path& folder, uint64_t number, const Ownership& expected);
+
+// Fills one of a NewSnapshot's files.
 class SnapshotFile {
  public:
-  SnapshotFile(const std::filesystem::path& folder, uint64_t number);
+  SnapshotFile(os::Fd file, const std::filesystem::path& folder, uint64_t number);
 
   void write(const snapshot::Record& record) { records_.write(record); }
-
-  // A place between two records. Going back to it drops all that was written since.
-  struct Mark {
-    off_t offset;
-    snapshot::RecordWriter records;
-  };
-  Mark mark() const;
-  void go_back_to(const Mark& mark);
 
   // Returns once it is on the disk.
   void finish();
@@ -43,7 +43,8 @@ class SnapshotFile {
   snapshot::RecordWriter records_;
 };
 
-// Replaces the snapshot in a folder, in one step at the end. Without that step it removes its own files.
+// Replaces the snapshot in a folder, in one step at the end: the renaming of a draft of the main file.
+// Without that step it removes its own files.
 class NewSnapshot {
  public:
   explicit NewSnapshot(const std::filesystem::path& folder);
@@ -51,22 +52,24 @@ class NewSnapshot {
 
   const std::filesystem::path& folder() const { return folder_; }
   SnapshotFile& main_file() { return *main_file_; }
+  const Ownership& ownership() const { return ownership_; }
 
-  // Makes an empty part, and gives its number.
-  uint64_t add_part();
+  os::Fd add_part(uint64_t number);
   void remove_part(uint64_t number);
   uint64_t bytes_in_parts() const;
 
   void commit();
 
  private:
-  void make_file(uint64_t number);
-  void remove_unfinished();
-  void remove_parts_except(const std::set<std::filesystem::path>& kept) const;
+  void sweep() const;
+  void remove_unless_named(const std::set<std::filesystem::path>& drafts,
+                           std::set<std::filesystem::path> parts) const;
 
   const std::filesystem::path folder_;
+  std::filesystem::path draft_;
   os::Fd lock_;
-  std::set<std::filesystem::path> files_;  // that are not committed
+  Ownership ownership_;
+  std::set<std::filesystem::path> parts_;  // that are not known to be committed
   std::optional<SnapshotFile> main_file_;
 };
 

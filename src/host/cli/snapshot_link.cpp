@@ -52,15 +52,11 @@ admin::SnapshotReply SnapshotLink::ask(const admin::SnapshotRequest& request) {
   return answer;
 }
 
-void SnapshotLink::discard_replies() {
-  for (; !awaited_.empty(); awaited_.pop_back()) receive_reply();
-}
-
 void SnapshotLink::take_one() {
   admin::SnapshotReply reply = receive_reply();
   const Take take = std::move(awaited_.front());
   awaited_.erase(awaited_.begin());
-  if (!reply.error.empty()) throw Refusal(reply.error);
+  if (!reply.error.empty()) throw std::runtime_error(reply.error);
   take(std::move(reply));
 }
 

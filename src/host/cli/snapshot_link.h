@@ -10,11 +10,6 @@ namespace keyspan::cli {
 // A connection to an agent's socket for snapshots. Its methods throw the agent's errors.
 class SnapshotLink {
  public:
-  // An error that the agent gave. The link is of use again after discard_replies().
-  struct Refusal : std::runtime_error {
-    using runtime_error::runtime_error;
-  };
-
   explicit SnapshotLink(const std::filesystem::path& run_dir);
 
   // `take` gets the reply, during a later call.
@@ -25,8 +20,6 @@ class SnapshotLink {
   void finish(const std::function<void()>& meanwhile = [] {});
 
   admin::SnapshotReply ask(const admin::SnapshotRequest& request);
-
-  void discard_replies();
 
  private:
   admin::SnapshotReply receive_reply();

@@ -30,6 +30,7 @@ void ObjectTable<Object>::check_invariants(const StepContext& context) const {
     }
     // Some node's word will move the backlog on.
     bool awaits_word = entry.object.has_offers() || !context.suspects.empty() ||
+                       context.spaces.is_still(header.space) ||
                        (entry.undos_waiting > 0 && std::get<Undo>(entry.backlog.front()).deferred);
     if constexpr (kIsSet) awaits_word |= entry.object.doubts() > 0;
     KS_CHECK(entry.backlog.empty() || awaits_word);

@@ -32,7 +32,7 @@ struct ObjectEntry {
       if (earlier.origin == undo.origin && (!undo.list || earlier.list == undo.list))
         earlier.deferred = undo.deferred;
     }
-    undo.yields = undo.list && object.has_suspected_holder(context);
+    undo.yields = undo.list && object.hides_ends(context);
     backlog.emplace(std::next(backlog.begin(), place), undo);
     ++undos_waiting;
   }

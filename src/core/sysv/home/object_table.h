@@ -31,10 +31,12 @@ class ObjectTable {
  public:
   using Factory = std::function<Object(const Call&, const StepContext&)>;
   using Undertaker = std::function<void(Object&, const StepContext&)>;
+  using Gate = std::function<bool(Call&)>;  // true if it has taken the call, for a snapshot
 
-  ObjectTable(const Birth& birth, const ClosedSpaces& closed, KeyLender& lender, Factory make,
+  ObjectTable(const Birth& birth, const ClosedSpaces& closed, KeyLender& lender, Gate hold, Factory make,
               Undertaker bury = {})
-      : make_(std::move(make)),
+      : hold_(std::move(hold)),
+        make_(std::move(make)),
         bury_(std::move(bury)),
         closed_(closed),
         lender_(lender),
@@ -130,11 +132,19 @@ class ObjectTable {
     if (Entry* entry = find(news.segment, false)) entry->object.hear(from, news, context);
   }
 
-  // These five are for ShardSnapshots. `adopt` gives the id, or -errno.
+  // These six are for ShardSnapshots. `adopt` gives the id, or -errno.
   void visit(KeySpaceId space, absl::FunctionRef<void(const Object&)> look) const {
     for (const auto& [id, entry] : entries_) {
       if (entry.object.header.space == space) look(entry.object);
     }
+  }
+
+  void end_stillness(KeySpaceId space, const StepContext& context) {
+    for_each([&](Entry& entry) {
+      if (entry.object.header.space != space) return;
+      entry.object.go_on(context);
+      drain(entry, context);
+    });
   }
 
   int32_t adopt(Object object, bool may_renumber, const StepContext& context) {
@@ -290,7 +300,7 @@ class ObjectTable {
   void get(Call&& call, const StepContext& context) {
     Registry* registry = registry_of(call.subject.credentials.space);
     if (registry == nullptr) return context.reply(call, -EIDRM);
-    if (standstill_.hold(call)) return;
+    if (hold_(call) || standstill_.hold(call)) return;
     if (const auto id = lender_.is_idle() ? std::nullopt : registry->id_of(std::get<Get>(call.request).key))
       lender_.note_get(call.from, as_lent(*id, context), context);
     for (Call& rival : registry->get(std::move(call), objects(context), context))
@@ -354,6 +364,7 @@ class ObjectTable {
 
   void readmit(Call&& call, const StepContext& context) {
     if (std::holds_alternative<Get>(call.request)) return get(std::move(call), context);
+    if (hold_(call)) return;
     Entry* entry = find(call);
     entry != nullptr ? admit(*entry, std::move(call), context) : context.reply(call, -EINVAL);
   }
@@ -379,6 +390,7 @@ class ObjectTable {
 
   void run_backlog(Entry& entry, const StepContext& context) {
     Object& object = entry.object;
+    if (context.spaces.is_still(object.header.space)) return;
     bool may_sleep = true;
     entry.release_interrupted(context);
     for (auto task = entry.backlog.begin(); task != entry.backlog.end() && !entry.removed;) {
@@ -421,7 +433,7 @@ class ObjectTable {
     run_backlog(entry, context);
     wake_senders(entry, context);
     if constexpr (kIsSet) {
-      if (entry.undos_waiting > 0 && (entry.removed || !object.has_suspected_holder(context))) {
+      if (entry.undos_waiting > 0 && (entry.removed || !object.hides_ends(context))) {
         for (Undo& undo : entry.undos()) stop_yielding(undo, context);
       }
       pay(entry, context);
@@ -494,6 +506,7 @@ class ObjectTable {
     return 0;
   }
 
+  Gate hold_;
   Factory make_;
   Undertaker bury_;
   const ClosedSpaces& closed_;

@@ -29,14 +29,14 @@ class Table final : public Machine {
       : birth_(birth),
         configs_(birth.settings.limits),
         lender_(birth.settings),
-        sets_(birth, closed_, lender_,
+        sets_(birth, closed_, lender_, gate(),
               [](const Call& call, const StepContext&) { return SemaphoreSet(size_asked(call)); }),
         queues_(
-            birth, closed_, lender_,
+            birth, closed_, lender_, gate(),
             [this](const Call& call, const StepContext&) { return MessageQueue(limits_for(call).msgmnb); },
             [this](MessageQueue& queue, const StepContext&) { snapshots_.on_removed(queue); }),
         segments_(
-            birth, closed_, lender_,
+            birth, closed_, lender_, gate(),
             [this](const Call& call, const StepContext& context) { return make_segment(call, context); },
             [this](const Segment& segment, const StepContext&) { frees_.add({segment.info()}); }),
         spaces_(birth) {
@@ -52,8 +52,7 @@ class Table final : public Machine {
     dispatch(from, std::move(*decoded), context);
     resume_after_loans(context);
     assign_jobs(context);
-    snapshots_.charge(step);
-    if (checks_every_step) check_invariants(context);
+    end_step(context);
   }
 
   void set_standing(const Origin& origin, Standing standing, Step& step) override {
@@ -75,12 +74,11 @@ class Table final : public Machine {
       std::erase_if(unsure_, [&](const Call& call) { return call.from == origin; });
     }
     spaces_.set_standing(origin, standing, context);
-    snapshots_.set_standing(origin, standing);
+    snapshots_.set_standing(origin, standing, context);
     release_held(context);
     resume_after_loans(context);
     if (standing != Standing::Expelled || step.keeper != origin) assign_jobs(context);
-    snapshots_.charge(step);
-    if (checks_every_step) check_invariants(context);
+    end_step(context);
   }
 
   void encode_state(Encoder& out) const override { out(*this); }
@@ -102,7 +100,14 @@ class Table final : public Machine {
     }
   }
 
-  void check_invariants(const StepContext& context) const {
+  std::function<bool(Call&)> gate() {
+    return [this](Call& call) { return snapshots_.hold(call); };
+  }
+
+  void end_step(const StepContext& context) {
+    snapshots_.end_step(context);
+    if (!checks_every_step) return;
+    snapshots_.check_invariants();
     sets_.check_invariants(context);
     queues_.check_invariants(context);
     segments_.check_invariants(context);
@@ -137,6 +142,11 @@ class Table final : public Machine {
       return context.reply(call, value >= 0 && birth_.lost_at != 0 ? value | Memo::kRecordLost : value);
     }
     if (snapshots_.hold(call)) return;
+    for (Call& earlier : snapshots_.release_before(call)) enter(std::move(earlier), context);
+    enter(std::move(call), context);
+  }
+
+  void enter(Call&& call, const StepContext& context) {
     if (!reminders_.empty() && std::holds_alternative<Get>(call.request) &&
         call.subject.credentials.space != kDefaultSpace)
       return unsure_.push_back(std::move(call));
@@ -149,6 +159,7 @@ class Table final : public Machine {
   }
 
   void handle(const Origin& from, const Update& update, const StepContext& context) {
+    for (Call& barred : snapshots_.release_before(from, update)) enter(std::move(barred), context);
     if (snapshots_.update(from, update, context)) return;
     if (update.verb == Update::Verb::Withdraw && lender_.withdraw(from, update.call, context)) return;
     with_object_table(update.kind, [&](auto& object_table) { object_table.update(from, update, context); });
@@ -223,12 +234,12 @@ class Table final : public Machine {
   }
 
   void release_held(const StepContext& context) {
-    for (Call& call : snapshots_.release()) handle(Origin(call.from), std::move(call), context);
+    for (Call& call : snapshots_.release(context)) handle(Origin(call.from), std::move(call), context);
   }
 
   void handle(const Origin& from, const Copy& order, const StepContext& context) {
     if (closed_.contains(order.who.space)) return context.tell(from, order.call, Done{-EIDRM});
-    context.tell(from, order.call, Done{birth_.shard, encode(snapshots_.run(from, order, context))});
+    snapshots_.run(from, order, context);
     release_held(context);
   }
 
@@ -289,7 +300,7 @@ class Table final : public Machine {
     sets_.close(spaces, context);
     queues_.close(spaces, context);
     segments_.close(spaces, context);
-    snapshots_.close(spaces);
+    snapshots_.close(spaces, context);
     release_held(context);
     for (const auto& [name, quota_server] : quota_servers_) {
       if (spaces.contains(name.first)) quota_server.dismiss(context);
@@ -356,8 +367,8 @@ class Table final : public Machine {
   Memos memos_;
   DeviceNumbers device_numbers_;
   SpaceDirectory spaces_;
-  ShardSnapshots snapshots_{{sets_, queues_, segments_, memos_, file_keys_, device_numbers_,
-                             std::bind_front(&Table::new_storage_id, this)}};
+  ShardSnapshots snapshots_{{birth_.shard, sets_, queues_, segments_, memos_, file_keys_, device_numbers_,
+                             spaces_, std::bind_front(&Table::new_storage_id, this)}};
   KeeperJobs<Free> frees_;  // of destroyed segments' pages
   KeeperJobs<Remind> reminders_;
   std::vector<Call> unsure_;  // look-ups in spaces that the reminder may show to be removed

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <map>
 
@@ -43,7 +44,12 @@ class ShardSpaces {
   bool has_room(KeySpaceId space, uint64_t bytes) const;
   void take(KeySpaceId space, const MemoryLoan& loan);
 
-  KS_FIELDS(configs_, used_)
+  // Nothing in a still space may change; see ShardSnapshots.
+  bool is_still(KeySpaceId space) const { return still_.contains(space); }
+  const absl::btree_set<KeySpaceId>& still() const { return still_; }
+  void set_still(absl::btree_set<KeySpaceId> spaces) { still_ = std::move(spaces); }
+
+  KS_FIELDS(configs_, used_, still_)
 
  private:
   struct Config {
@@ -66,6 +72,7 @@ class ShardSpaces {
   const Limits usual_;
   std::map<KeySpaceId, Config> configs_;
   absl::btree_map<KeySpaceId, Use> used_;
+  absl::btree_set<KeySpaceId> still_;
 };
 
 }  // namespace keyspan::sysv

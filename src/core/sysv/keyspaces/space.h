@@ -74,6 +74,8 @@ struct SpaceCall {
     Commit,   // these two end that restore, and give the number of its spaces
     Abort,
     Describe,  // for one who may manage it: the data is an encoded SpaceRecord
+    Freeze,    // keeps every change waiting, until a Thaw with this `number` or its node's expulsion
+    Thaw,
   };
 
   Verb verb = Verb::List;

@@ -56,6 +56,7 @@ void SpaceDirectory::advance(const StepContext& context) {
     for (Call& call : std::exchange(waiting_, {})) {
       if (!run(call, context)) waiting_.push_back(std::move(call));
     }
+    if (!change_) break;  // the rest wait for a thaw
   }
   watchers_.answer([this](uint64_t version) { return bulletin(version); }, context);
 }

@@ -36,6 +36,17 @@ int request_error(const SpaceCall& request, const Credentials& who) {
   return needs_root && who.uid != kRoot ? EPERM : 0;
 }
 
+// A request that changes nothing is anyone's way to read the policy.
+bool changes_policy(const SpaceCall& request) { return request.resets || !request.overrides.empty(); }
+
+// Whether it leaves all that a snapshot has of the directory as it is. An Enter that must create does not.
+bool passes_freeze(const SpaceCall& request) {
+  constexpr std::array kHarmless{Verb::Watch, Verb::List,   Verb::Describe, Verb::Enter,
+                                 Verb::Abort, Verb::Freeze, Verb::Thaw};
+  if (request.verb == Verb::SetDefaults || request.verb == Verb::SetCaps) return !changes_policy(request);
+  return std::ranges::count(kHarmless, request.verb) != 0;
+}
+
 }  // namespace
 
 SpaceDirectory::SpaceDirectory(const Birth& birth)
@@ -59,10 +70,18 @@ void SpaceDirectory::call(const Call& call, const StepContext& context) {
 bool SpaceDirectory::run(const Call& call, const StepContext& context) {
   const auto& request = std::get<SpaceCall>(call.request);
   const Credentials& who = call.subject.credentials;
+  if (!freezers_.empty() && !passes_freeze(request)) return false;
   if (!flaw_of(request.overrides).empty()) {
     context.reply(call, -EDOM);
   } else if (request.verb == Verb::Watch) {
     watchers_.watch(call);
+  } else if (request.verb == Verb::Freeze) {
+    if (change_) return false;
+    freezers_.emplace(call.from, request.number);
+    context.reply(call, 0);
+  } else if (request.verb == Verb::Thaw) {
+    thaw(call.from, request.number, context);
+    context.reply(call, 0);
   } else if (request.verb == Verb::List) {
     context.reply(call, 0, list(who));
   } else if (request.verb == Verb::Leave) {
@@ -71,6 +90,7 @@ bool SpaceDirectory::run(const Call& call, const StepContext& context) {
   } else if (request.verb == Verb::SetDefaults || request.verb == Verb::SetCaps) {
     change_policy(call, context);
   } else if (request.verb == Verb::Commit || request.verb == Verb::Abort) {
+    for (const Verb verb : {Verb::Restore, Verb::Commit}) cancel(call.from, verb, request.number, context);
     const size_t ended = end_restores(call.from, request.number, request.verb == Verb::Commit, context);
     context.reply(call, static_cast<int64_t>(ended));
   } else if (const int error = request_error(request, who)) {
@@ -131,6 +151,7 @@ bool SpaceDirectory::run_on(Space& space, const Call& call, const StepContext& c
 bool SpaceDirectory::create(const Call& call, const StepContext& context,
                             std::optional<KeySpaceId> replaces) {
   const auto& request = std::get<SpaceCall>(call.request);
+  if (!freezers_.empty()) return false;
   const uint32_t creator = call.subject.credentials.uid;
   const uint32_t owner = request.verb == Verb::Enter ? creator : request.owner;
   const bool restores = request.verb == Verb::Restore;
@@ -173,10 +194,9 @@ void SpaceDirectory::leave(const Origin& node, const SpaceCall& request, const S
   if (space->second.uses.is_due_for_removal()) remove(request.space, context);
 }
 
-// A request that changes nothing is anyone's way to read the policy.
 void SpaceDirectory::change_policy(const Call& call, const StepContext& context) {
   const auto& request = std::get<SpaceCall>(call.request);
-  if (request.resets || !request.overrides.empty()) {
+  if (changes_policy(request)) {
     if (call.subject.credentials.uid != kRoot) return context.reply(call, -EPERM);
     Overrides& part = request.verb == Verb::SetDefaults ? policy_.defaults : policy_.caps[request.owner];
     part = changed(request.resets ? Overrides() : part, request.overrides);
@@ -193,15 +213,42 @@ void SpaceDirectory::set_standing(const Origin& node, Standing standing, const S
     std::erase_if(waiting_, [&](const Call& call) { return call.from == node; });
     if (change_ && change_->call.from == node) change_->call.from = {};
     end_restores(node, std::nullopt, false, context);
-    for (auto at = spaces_.begin(); at != spaces_.end();) {
-      Space& space = (at++)->second;
+    for (auto& [id, space] : spaces_) {
       space.ledger.expel(node);
       space.uses.expel(node);
-      if (space.uses.is_due_for_removal()) remove(space.record.id, context);
     }
+    absl::erase_if(freezers_, [&](const auto& freezer) { return freezer.first == node; });
+    remove_unused(context);
   }
   for (auto& [id, space] : spaces_) lend(space, context);
   advance(context);
+}
+
+void SpaceDirectory::thaw(const Origin& node, uint64_t number, const StepContext& context) {
+  cancel(node, Verb::Freeze, number, context);
+  freezers_.erase({node, number});
+  remove_unused(context);
+}
+
+// Ends the waiting calls of a command that has hung up.
+void SpaceDirectory::cancel(const Origin& node, Verb verb, uint64_t number, const StepContext& context) {
+  std::erase_if(waiting_, [&](const Call& call) {
+    const auto& request = std::get<SpaceCall>(call.request);
+    const bool is_its = call.from == node && request.verb == verb && request.number == number;
+    if (is_its) context.reply(call, -ECANCELED);
+    return is_its;
+  });
+}
+
+void SpaceDirectory::remove_unused(const StepContext& context) {
+  for (auto at = spaces_.begin(); freezers_.empty() && at != spaces_.end();) {
+    if (const auto& [id, space] = *at++; space.uses.is_due_for_removal()) remove(id, context);
+  }
+}
+
+std::optional<SpaceRecord> SpaceDirectory::record_of(KeySpaceId id) const {
+  const auto space = spaces_.find(id);
+  return space == spaces_.end() || space->second.restore ? std::nullopt : std::optional(space->second.record);
 }
 
 void SpaceDirectory::on_swept(const Origin& keeper, const Swept& swept, const StepContext& context) {

@@ -61,6 +61,7 @@ class SpaceDirectory {
   void set_standing(const Origin& node, Standing standing, const StepContext& context);
 
   Reminder reminder() const;
+  std::optional<SpaceRecord> record_of(KeySpaceId id) const;
 
   void assign_jobs(const StepContext& context) {
     sweeps_.assign(context);
@@ -68,7 +69,7 @@ class SpaceDirectory {
   }
 
   KS_FIELDS(last_id_, ids_, spaces_, made_by_, made_by_users_, sweeps_, removers_, policy_, watchers_,
-            last_version_, configs_, change_, waiting_)
+            last_version_, configs_, change_, waiting_, freezers_)
 
  private:
   using Restore = SpaceRestore;
@@ -86,12 +87,15 @@ class SpaceDirectory {
     KS_FIELDS(record, uses, ledger, restore, committed, replaces)
   };
 
-  // In space_directory.cpp. False if the call must wait for the running change.
+  // In space_directory.cpp. False if the call must wait for the running change, or for a thaw.
   bool run(const Call& call, const StepContext& context);
   bool run_on(Space& space, const Call& call, const StepContext& context);
   bool create(const Call& call, const StepContext& context, std::optional<KeySpaceId> replaces = {});
   void grant(const Call& call, int64_t id, const StepContext& context);
   void leave(const Origin& node, const SpaceCall& request, const StepContext& context);
+  void thaw(const Origin& node, uint64_t number, const StepContext& context);
+  void cancel(const Origin& node, SpaceCall::Verb verb, uint64_t number, const StepContext& context);
+  void remove_unused(const StepContext& context);
   void remove_for(const Call& call, KeySpaceId id, const StepContext& context);
   void remove(KeySpaceId id, const StepContext& context);
   void change_policy(const Call& call, const StepContext& context);
@@ -125,6 +129,7 @@ class SpaceDirectory {
   KeeperJobs<SpaceConfig> configs_;
   std::optional<Change> change_;
   std::deque<Call> waiting_;
+  absl::btree_set<std::pair<Origin, uint64_t>> freezers_;  // saving shutdowns
 };
 
 }  // namespace keyspan::sysv

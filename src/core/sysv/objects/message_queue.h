@@ -55,6 +55,7 @@ class MessageQueue final : public WaitingRoom {
   uint64_t size() const { return 0; }
   int64_t footprint() const;
   bool has_offers() const { return !deliveries_.empty(); }
+  bool has_offered_room() const { return !woken_.empty(); }
 
   // Whether the call may run though offers are open.
   bool commutes(const Call& call) const;

@@ -62,7 +62,9 @@ class SemaphoreSet final : public WaitingRoom {
   bool holds_up(const Call& call, const StepContext& context) const;
   bool holds_up(const Undo& undo, const StepContext& context) const;
 
-  bool has_suspected_holder(const StepContext& context) const;
+  // Whether an end must stay unseen while its undo waits: an expulsion could pass it, or a kill could take a
+  // counted sleeper that it should have served.
+  bool hides_ends(const StepContext& context) const;
   bool would_succeed(const Call& semop) const;
 
   // A semop, or a semctl that only sets have.

@@ -47,8 +47,8 @@ bool SemaphoreSet::holds_up(const Undo& undo, const StepContext& context) const 
           depends_on_order(undo, suspects_besides(undo.origin, context)));
 }
 
-bool SemaphoreSet::has_suspected_holder(const StepContext& context) const {
-  return suspect_holds(kAnySemaphore, {}, context);
+bool SemaphoreSet::hides_ends(const StepContext& context) const {
+  return suspect_holds(kAnySemaphore, {}, context) || (counted_ > 0 && context.spaces.is_still(header.space));
 }
 
 bool SemaphoreSet::suspect_holds(Semaphores::Selection numbers, const Origin& asker,

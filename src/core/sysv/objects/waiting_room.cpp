@@ -108,6 +108,12 @@ void WaitingRoom::resume(const Origin& origin, const StepContext& context) {
   for (Ticket ticket : thawed) sleep_or_end(ticket, context);
 }
 
+void WaitingRoom::go_on(const StepContext& context) {
+  if (sleepers_.empty()) return;
+  on_return(context);
+  for (const auto& [call, ticket] : decltype(tickets_)(tickets_)) sleep_or_end(ticket, context);
+}
+
 const WaitingRoom::Sleeper* WaitingRoom::find_sleeper(const Origin& from, CallId call) const {
   const auto found = tickets_.find({from, call});
   return found == tickets_.end() ? nullptr : &sleepers_.at(found->second);
@@ -165,13 +171,17 @@ void WaitingRoom::dismiss_sleepers(const StepContext& context) const {
 }
 
 bool WaitingRoom::available(const Sleeper& sleeper, const StepContext& context) {
+  return is_reachable(sleeper, context) && !context.spaces.is_still(sleeper.call.subject.credentials.space);
+}
+
+bool WaitingRoom::is_reachable(const Sleeper& sleeper, const StepContext& context) {
   return sleeper.stage == Stage::Asleep && (sleeper.counted || !context.suspects.contains(sleeper.call.from));
 }
 
 // One that has an offer, or may be owed one, is like a thread that stopped just before its call.
 bool WaitingRoom::is_blocked_in_semop(const Sleeper& sleeper, const StepContext& context) const {
   return sleeper.counted || (std::holds_alternative<Operate>(sleeper.call.request) &&
-                             available(sleeper, context) && !in_doubt(sleeper.call));
+                             is_reachable(sleeper, context) && !in_doubt(sleeper.call));
 }
 
 SleeperStatus WaitingRoom::status_of(const Sleeper& sleeper, Awaited awaited, int64_t which,

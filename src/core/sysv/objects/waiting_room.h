@@ -21,6 +21,9 @@ class WaitingRoom {
   // Whether the call sleeps in its place. If so it now counts as seen.
   bool show_asleep(const Origin& from, CallId call, const StepContext& context);
 
+  // Its space is no longer still.
+  void go_on(const StepContext& context);
+
   // Ends the interrupted calls that are not in doubt. Requires that no undo waits, since that too may yet
   // turn out to have granted one before its signal.
   void release_interrupted(const StepContext& context);
@@ -113,6 +116,7 @@ class WaitingRoom {
   // Takes away the sleeper's offer, if it has one, and says whether it did.
   static bool set_back(Sleeper& sleeper, Stage stage);
 
+  static bool is_reachable(const Sleeper& sleeper, const StepContext& context);
   std::vector<Ticket> tickets_of(const Origin& origin) const;
   void time_out(Ticket ticket, const StepContext& context);
   void take_firm_offers(const Origin& origin, const StepContext& context);

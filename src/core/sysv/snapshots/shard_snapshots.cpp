@@ -55,25 +55,76 @@ std::vector<Bytes> in_pieces(const std::vector<snapshot::Record>& records) {
   return pieces;
 }
 
+// Whether a semop only reverses its process's adjustments, as its end would.
+bool gives_back(const Call& semop, const SemaphoreSet& set) {
+  return std::ranges::all_of(ops_of(semop), [&](const SemOp& op) {
+    return (op.flags & SEM_UNDO) != 0 &&
+           op.change * set.semaphores().adjustment({semop.from, semop.subject.undo}, op.number) > 0;
+  });
+}
+
 }  // namespace
 
 // A node's own calls go on, since a save may wait for them.
 bool ShardSnapshots::must_wait(const Call& call) const {
   if (call.subject.tid == 0 || std::holds_alternative<CountMappings>(call.request)) return false;
   const KeySpaceId space = call.subject.credentials.space;
-  return restores_.contains(space) || std::ranges::any_of(copies_, [&](const auto& each) {
+  return holds_all_calls(space) || std::ranges::any_of(copies_, [&](const auto& each) {
            const SpaceCopy& copy = each.second;
-           if (copy.space != space) return false;
-           if (copy.step != Copy::Step::BarLocks)
-             return copy.step == Copy::Step::Hold || copy.step == Copy::Step::Keep;
-           return uses_undo(call.request) && !std::ranges::binary_search(copy.nesting, call.subject.pid) &&
+           return copy.space == space && copy.step == Copy::Step::BarLocks && uses_undo(call.request) &&
+                  !std::ranges::binary_search(copy.nesting, call.subject.pid) &&
                   !holders_in(contents_.sets, space).contains(call.subject.pid);
          });
 }
 
+bool ShardSnapshots::holds_all_calls(KeySpaceId space) const {
+  return restores_.contains(space) || std::ranges::any_of(copies_, [&](const auto& each) {
+           return each.second.space == space && each.second.holds_calls();
+         });
+}
+
+// A lock that is given back may pass, since a barred semop gets it just as well afterwards.
+std::vector<Call> ShardSnapshots::release_before(const Call& call) {
+  if (held_.empty() || std::holds_alternative<Get>(call.request)) return {};
+  const auto target = target_of(call.request);
+  const SemaphoreSet* set = target.kind == Kind::Set ? contents_.sets.find_object(target.id) : nullptr;
+  if (set == nullptr) return {};
+  if (std::holds_alternative<Operate>(call.request)) {
+    absl::btree_set<uint16_t> named;
+    for (const SemOp& op : ops_of(call)) named.insert(op.number);
+    const auto overlaps = [&](const Call& barred) {
+      return std::holds_alternative<Operate>(barred.request) && target_of(barred.request).id == target.id &&
+             std::ranges::any_of(ops_of(barred), [&](const SemOp& op) { return named.contains(op.number); });
+    };
+    if (gives_back(call, *set) || std::ranges::none_of(held_, overlaps)) return {};
+  }
+  std::vector<Call> earlier = release_set(target.id, set->header.space);
+  for (Call& barred : earlier) barred.expiry.reset();  // or it would come back behind the later call
+  return earlier;
+}
+
+std::vector<Call> ShardSnapshots::release_before(const Origin& from, const Update& update) {
+  const auto call = find_held(from, update.call);
+  return call == held_.end() ? std::vector<Call>()
+                             : release_set(update.object, call->subject.credentials.space);
+}
+
+std::vector<Call> ShardSnapshots::release_set(int32_t set, KeySpaceId space) {
+  std::vector<Call> free;
+  if (holds_all_calls(space)) return free;
+  for (Call& call : std::exchange(held_, {})) {
+    const bool goes = call.subject.credentials.space == space && target_of(call.request).id == set;
+    (goes ? free : held_).push_back(std::move(call));
+  }
+  return free;
+}
+
+std::vector<Call>::iterator ShardSnapshots::find_held(const Origin& from, CallId id) {
+  return std::ranges::find_if(held_, [&](const Call& held) { return held.from == from && held.id == id; });
+}
+
 bool ShardSnapshots::update(const Origin& from, const Update& update, const StepContext& context) {
-  const auto call = std::ranges::find_if(
-      held_, [&](const Call& held) { return held.from == from && held.id == update.call; });
+  const auto call = find_held(from, update.call);
   if (call == held_.end()) return false;
   if (update.verb == Update::Verb::Interrupt) {
     call->interrupted = update.error;
@@ -86,27 +137,101 @@ bool ShardSnapshots::update(const Origin& from, const Update& update, const Step
   return true;
 }
 
-std::vector<Call> ShardSnapshots::release() {
+std::vector<Call> ShardSnapshots::release(const StepContext& context) {
+  const absl::btree_set<KeySpaceId> before = context.spaces.still();
+  context.spaces.set_still(still_spaces());
+  for (const KeySpaceId space : before) {
+    if (context.spaces.is_still(space)) continue;
+    contents_.sets.end_stillness(space, context);
+    contents_.queues.end_stillness(space, context);
+  }
   std::vector<Call> free;
   for (Call& call : std::exchange(held_, {})) (must_wait(call) ? held_ : free).push_back(std::move(call));
   return free;
 }
 
-CopyStatus ShardSnapshots::run(const Origin& from, const Copy& order, const StepContext& context) {
+absl::btree_set<KeySpaceId> ShardSnapshots::still_spaces() const {
+  absl::btree_set<KeySpaceId> spaces;
+  for (const auto& [id, copy] : copies_) {
+    if (copy.is_still()) spaces.insert(copy.space);
+  }
+  return spaces;
+}
+
+bool ShardSnapshots::has_offers(KeySpaceId space) const {
+  bool found = false;
+  contents_.sets.visit(space, [&](const SemaphoreSet& set) { found |= set.doubts() > 0; });
+  contents_.queues.visit(
+      space, [&](const MessageQueue& queue) { found |= queue.has_offers() || queue.has_offered_room(); });
+  return found;
+}
+
+void ShardSnapshots::end_step(const StepContext& context) {
+  for (auto& [id, copy] : copies_) {
+    if (copy.unanswered == 0 || (copy.holds_calls() && has_offers(copy.space))) continue;
+    answer_hold(copy, context);
+    context.spaces.set_still(still_spaces());
+    if (checks_every_step) copy.when_still = objects_of(copy.space);
+  }
+  context.step.settle(kSnapshots, charged_, piece_bytes_ == 0 ? 0 : footprint());
+}
+
+// One that has been broken is answered too. The next step reports that.
+void ShardSnapshots::answer_hold(SpaceCopy& copy, const StepContext& context) const {
+  if (copy.unanswered != 0)
+    context.tell(copy.taker, std::exchange(copy.unanswered, 0), Done{contents_.shard, encode(CopyStatus())});
+}
+
+void ShardSnapshots::check_invariants() const {
+  for (const auto& [id, copy] : copies_)
+    KS_CHECK(!copy.is_still() || (!has_offers(copy.space) && objects_of(copy.space) == copy.when_still));
+}
+
+Bytes ShardSnapshots::objects_of(KeySpaceId space) const {
+  Bytes all;
+  contents_.sets.visit(space, [&](const SemaphoreSet& set) {
+    all.Append(encode(after_undo(set)));
+    all.Append(encode(set.semaphores().values()));
+  });
+  contents_.queues.visit(space, [&](const MessageQueue& queue) {
+    all.Append(encode(identity_of(queue.header)));
+    all.Append(encode(queue.totals()));
+  });
+  contents_.segments.visit(space, [&](const Segment& segment) {
+    if (outlives_its_processes(segment)) all.Append(encode(identity_of(segment.header)));
+  });
+  return all;
+}
+
+void ShardSnapshots::run(const Origin& from, const Copy& order, const StepContext& context) {
+  const CopyStatus status = advance(from, order, context);
+  if (order.step == Copy::Step::Hold && copies_.contains(order.id)) {
+    copies_.at(order.id).unanswered = order.call;
+  } else {
+    context.tell(from, order.call, Done{contents_.shard, encode(status)});
+  }
+}
+
+CopyStatus ShardSnapshots::advance(const Origin& from, const Copy& order, const StepContext& context) {
   if (order.step == Copy::Step::Evict) {
     // One that keeps its space still never grows, and its end would let the job run on unsaved.
-    drop_copies([](const SpaceCopy& copy) { return copy.step != Copy::Step::Keep && !copy.pieces.empty(); });
+    drop_copies([](const SpaceCopy& copy) { return copy.step != Copy::Step::Keep && !copy.pieces.empty(); },
+                context);
     return {};
   }
-  if (order.step == Copy::Step::Survey) return {.segments = segments_of(order)};
+  if (order.step == Copy::Step::Survey)
+    return {.segments = segments_of(order), .space = contents_.directory.record_of(order.who.space)};
   const SpaceCopy& last = copies_[order.id];
-  CopyStatus status{.was_held = last.step == Copy::Step::Hold};
+  CopyStatus status{.was_held = last.step == Copy::Step::Hold && last.is_still()};
+  Bytes when_still = last.when_still;
   // One that was not yet waiting here may have given its lock back, and must not take the next.
   std::vector<int32_t> nesting;
   std::ranges::set_intersection(order.holders, last.waiting, std::back_inserter(nesting));
-  drop_copy(order.id);
+  drop_copy(order.id, context);
+  if (order.step == Copy::Step::Keep && !status.was_held) return status;
   if (order.step == Copy::Step::End || context.suspects.contains(from)) return {};
   SpaceCopy& copy = copies_[order.id] = {from, order.who.space, order.step, std::move(nesting)};
+  copy.when_still = std::move(when_still);
   for (const Call& call : held_) {
     if (must_wait(call)) copy.waiting.insert(call.subject.pid);
   }
@@ -199,10 +324,11 @@ int64_t ShardSnapshots::footprint() {
   return bytes;
 }
 
-void ShardSnapshots::drop_copy(SnapshotId id) {
+void ShardSnapshots::drop_copy(SnapshotId id, const StepContext& context) {
   const auto dropped = copies_.extract(id);
   if (!dropped) return;
-  const SpaceCopy& copy = dropped.mapped();
+  SpaceCopy& copy = dropped.mapped();
+  answer_hold(copy, context);
   for (const Bytes& piece : copy.pieces) piece_bytes_ -= std::ssize(piece);
   for (const int32_t queue : std::set(copy.queues.begin(), copy.queues.end())) {
     queue_of(id, queue).end_copy(id);
@@ -211,19 +337,20 @@ void ShardSnapshots::drop_copy(SnapshotId id) {
   removed_.remove_if(std::not_fn(&MessageQueue::has_copies));
 }
 
-void ShardSnapshots::drop_copies(absl::FunctionRef<bool(const SpaceCopy&)> is_over) {
+void ShardSnapshots::drop_copies(absl::FunctionRef<bool(const SpaceCopy&)> is_over,
+                                 const StepContext& context) {
   for (auto at = copies_.begin(); at != copies_.end();) {
-    if (const auto& [id, copy] = *at++; is_over(copy)) drop_copy(id);
+    if (const auto& [id, copy] = *at++; is_over(copy)) drop_copy(id, context);
   }
 }
 
-void ShardSnapshots::set_standing(const Origin& node, Standing standing) {
+void ShardSnapshots::set_standing(const Origin& node, Standing standing, const StepContext& context) {
   if (standing == Standing::Trusted) return;
   for (auto& [id, copy] : copies_) {
     if (copy.taker == node && copy.step != Copy::Step::Keep) copy.step = Copy::Step::End;
   }
   if (standing != Standing::Expelled) return;
-  drop_copies([&](const SpaceCopy& copy) { return copy.taker == node; });
+  drop_copies([&](const SpaceCopy& copy) { return copy.taker == node; }, context);
   std::erase_if(held_, [&](const Call& call) { return call.from == node; });
 }
 
@@ -242,10 +369,10 @@ bool ShardSnapshots::configure(const SpaceConfig& config, const StepContext& con
   return ends;
 }
 
-void ShardSnapshots::close(const SpaceRange& spaces) {
+void ShardSnapshots::close(const SpaceRange& spaces, const StepContext& context) {
   restores_.erase(restores_.lower_bound(spaces.first), restores_.upper_bound(spaces.last));
   // The sweep's removals pass a hold.
-  drop_copies([&](const SpaceCopy& copy) { return spaces.contains(copy.space); });
+  drop_copies([&](const SpaceCopy& copy) { return spaces.contains(copy.space); }, context);
 }
 
 template <class Object>

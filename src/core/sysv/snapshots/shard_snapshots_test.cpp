@@ -74,6 +74,94 @@ TEST_F(Snapshots, AHoldEndsWhenItsNodeIsSuspectedAndSaysSo) {
   EXPECT_FALSE(step(Copy::Step::Take, home).was_held);
 }
 
+TEST_F(Snapshots, AnUndoWakesNobodyUntilTheHoldEnds) {
+  for (const bool by_expulsion : {false, true}) {
+    const int32_t set = make({}, Kind::Set);
+    const ShardId home = shard_of_id(c.settings, set);
+    Thread& holder = call({}, Operate{set, {{0, 1, SEM_UNDO}}}, 3);
+    const Thread& sleeper = call({}, Operate{set, {{0, 0, 0}, {0, 5, 0}}});
+    step(Copy::Step::Hold, home);
+    EXPECT_TRUE(step(Copy::Step::Keep, home).was_held);
+    by_expulsion ? c.set_standing(3, Standing::Expelled) : c.exit(holder);
+    c.settle();
+    EXPECT_FALSE(sleeper.value());
+    step(Copy::Step::End, home);
+    EXPECT_EQ(sleeper.value(), 0);
+  }
+}
+
+TEST_F(Snapshots, AnEndThatServesACountedSleeperStaysUnseenDuringAHold) {
+  const int32_t set = make({}, Kind::Set);
+  const ShardId home = shard_of_id(c.settings, set);
+  Thread& holder = call({}, Operate{set, {{0, 1, SEM_UNDO}}}, 3);
+  const Thread& sleeper = call({}, Operate{set, {{0, 0, 0}, {0, 5, 0}}});
+  ASSERT_EQ(value({}, control(Kind::Set, set, GETZCNT)), 1);
+  step(Copy::Step::Hold, home);
+  bool is_seen = false;
+  c.kill(holder, [&] { is_seen = true; });
+  c.settle();
+  EXPECT_FALSE(is_seen);
+  step(Copy::Step::Take, home);
+  EXPECT_TRUE(is_seen);
+  EXPECT_EQ(sleeper.value(), 0);
+}
+
+TEST_F(Snapshots, AHoldIsAnsweredOnlyWhenWokenCallsHaveEnded) {
+  for (const bool sends : {false, true}) {
+    const int32_t queue = make({}, Kind::Queue);
+    const ShardId home = shard_of_id(c.settings, queue);
+    const Request send = Send{queue, 1, Bytes("x")}, receive = Receive{queue, 0, 1};
+    call({}, resize_queue(queue, 1));
+    if (sends) call({}, send);
+    const Thread& woken = call({}, sends ? send : receive, 3);
+    c.node(3).silent = true;
+    call({}, sends ? receive : send);
+    bool is_held = false;
+    c.node(2).caller.ask(Copy{0, 1, Copy::Step::Hold}, home, [&](const auto&) { is_held = true; });
+    c.settle();
+    EXPECT_FALSE(is_held);
+    c.node(3).silent = false;
+    c.settle();
+    EXPECT_TRUE(is_held && woken.value());
+    step(Copy::Step::End, home);
+  }
+}
+
+TEST_F(Snapshots, NoCallCanTellThatASleeperIsBarredFromLocks) {
+  const int32_t set = make({}, Kind::Set);
+  step(Copy::Step::BarLocks, shard_of_id(c.settings, set));
+  const Operate take{set, {{0, -1, SEM_UNDO}}};
+  const Thread& served = call({}, take);
+  call({}, Operate{set, {{0, 1, 0}}});
+  EXPECT_EQ(served.value(), 0);
+  Thread& signalled = call({}, take);
+  c.interrupt(signalled, EINTR);
+  c.settle();
+  EXPECT_EQ(signalled.value(), -EINTR);
+  call({}, take);
+  EXPECT_EQ(value({}, control(Kind::Set, set, GETNCNT)), 1);
+}
+
+TEST_F(Snapshots, AFrozenDirectoryChangesOnlyAfterAThawOrAnExpulsion) {
+  for (const bool by_expulsion : {false, true}) {
+    ask(0, {Verb::Create, "old"});
+    ASSERT_EQ(call({}, SpaceCall{Verb::Freeze}, 3).value(), 0);
+    std::vector<const Thread*> changes;
+    for (const SpaceCall& change : {SpaceCall{Verb::Enter, by_expulsion ? "new" : "newer"},
+                                    {Verb::Allow, "old"},
+                                    {Verb::Remove, "old"},
+                                    {.verb = Verb::Set, .name = "default", .overrides = {{"msgmax", 9}}},
+                                    {.verb = Verb::SetCaps, .overrides = {{"msgmax", 9}}}}) {
+      EXPECT_FALSE(changes.emplace_back(&call({}, change))->value());
+    }
+    EXPECT_EQ(ask(0, {Verb::Describe, "old"}), 0);
+    by_expulsion ? c.set_standing(3, Standing::Expelled)
+                 : static_cast<void>(call({}, SpaceCall{Verb::Thaw}, 3));
+    c.settle();
+    for (const Thread* change : changes) EXPECT_GE(change->value(), 0);
+  }
+}
+
 TEST_F(Snapshots, ARestoredIdThatEqualsATakenSlotHidesNoObjectFromIpcs) {
   const Credentials job = enter("job");
   const int32_t other = make(job, Kind::Queue);

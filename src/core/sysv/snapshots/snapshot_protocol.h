@@ -11,9 +11,9 @@ namespace keyspan::sysv {
 // Answered with Done: the shard, with an encoded CopyStatus, or -EIDRM.
 struct Copy {
   enum class Step : uint8_t {
-    Survey,    // only lists the segments
+    Survey,    // only lists the segments, and gives the space's record
     BarLocks,  // holds the semops with SEM_UNDO of all but `holders`
-    Hold,      // holds every call of the space's programs
+    Hold,      // makes the space still, and is answered once it is
     Take,      // copies the space, and lets the calls go on
     Keep,      // copies it, and goes on holding them
     End,       // ends the hold, and drops the copy
@@ -39,8 +39,9 @@ struct CopyStatus {
   std::vector<int32_t> holders;  // pids that have SEM_UNDO adjustments
   std::vector<SegmentInfo> segments;
   uint64_t pieces = 0;
+  std::optional<SpaceRecord> space;  // only from kSpacesShard
 
-  KS_FIELDS(was_held, is_forbidden, holders, segments, pieces)
+  KS_FIELDS(was_held, is_forbidden, holders, segments, pieces, space)
 };
 
 // Answered with Done, whose data is an encoded std::vector<snapshot::Record>, or empty if the copy is gone.

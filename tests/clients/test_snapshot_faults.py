@@ -1,0 +1,187 @@
+"""Snapshots beside malformed requests, awkward folders and nodes that fail."""
+
+import contextlib
+import json
+import os
+import random
+import signal
+import socket
+import struct
+import subprocess
+
+import pytest
+from localcluster import eventually
+from support import PIPES, read_line
+from test_snapshots import MAIN, refusal
+from test_spaces import ADA, MAKE, open_site
+
+FILL = "shmwrite(shmget(1, 2 << 20, 01600), 'y' x (2 << 20), 0, 2 << 20)"
+
+# Imitates a shared mount. The command stops itself once, as it first syncs a file.
+MOUNT = """
+#include <errno.h>
+#include <fcntl.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/stat.h>
+int flock(int file, int how) { return errno = ENOLCK, -1; }
+int fsync(int file) {
+  static int stops;
+  struct stat status;
+  return fstat(file, &status) == 0 && S_ISREG(status.st_mode) && !stops++ ? raise(SIGSTOP) : 0;
+}
+int rename(const char* from, const char* to) {
+  return renameat(AT_FDCWD, from, AT_FDCWD, to) != 0 ? -1 : getenv("RENAME_LIES") ? errno = EIO, -1 : 0;
+}
+"""
+
+
+@pytest.fixture(scope="module")
+def site():
+    for opened in open_site(3):
+        opened.perl("job", 0, FILL)
+        yield opened
+
+
+@pytest.fixture
+def stopped(tmp_path):
+    """Starts a command on the imitated mount, and waits until it has stopped."""
+    library = tmp_path / "mount.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-o", library, "-"], input=MOUNT, text=True, check=True)
+    with contextlib.ExitStack() as stack:
+
+        def start(words, **variables):
+            variables |= {"LD_PRELOAD": str(library), "ASAN_OPTIONS": "verify_asan_link_order=0"}
+            command = stack.enter_context(subprocess.Popen(words, env=os.environ | variables, text=True, **PIPES))
+            stack.callback(command.kill)
+            os.waitid(os.P_PID, command.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+            return command
+
+        yield start
+
+
+def finish(command):
+    command.send_signal(signal.SIGCONT)
+    return command.wait(60)
+
+
+def is_whole(site, folder):
+    site.space("restore", folder, "--as", "back", "--renumber")
+    last = site.perl("back", 1, "shmread(shmget(1, 0, 0), $got, (2 << 20) - 1, 1); print $got")
+    site.space("remove", "back")
+    return last == "y"
+
+
+def counted(data):
+    return struct.pack("<I", len(data)) + data
+
+
+@contextlib.contextmanager
+def connect(site, name):
+    with socket.socket(socket.AF_UNIX) as link:
+        link.settimeout(60)
+        link.connect(str(site.cluster.directory / "node0/run" / name))
+        yield link
+
+
+def ask(link, request):
+    link.sendall(counted(request))
+    with link.makefile("rb") as replies:
+        return replies.read(int.from_bytes(replies.read(4), "little"))
+
+
+COPY = struct.pack("<I", 0) + counted(b"job") + struct.pack("<BBIB", 0, 0, 60, 0)
+
+
+def delegate(node, folder):
+    return struct.pack("<I", 2) + counted(folder) + struct.pack("<IIIQI", 0, 0o100600, 1, node, 0)
+
+
+def some_node(site):
+    return int(site.cluster.status()["nodes"][1]["id"], 16)
+
+
+def test_no_malformed_request_ends_an_agent(site):
+    dice, node = random.Random(1), some_node(site)
+    sound = [delegate(node, folder) for folder in (b"/none", b"1\0\xff", b"\xff" * 4000, b"\xc3" * 100_000)]
+    sound += [struct.pack("<IIQ", 2, 1, node) + counted(b"[]\0\xc3"), struct.pack("<IQHQ", 1, 1, 1, 1), struct.pack("<I", 4), struct.pack("<I", 5)]
+    commands = ["objects", "pages", "callers", "list-quotas", "allow-space", "set-space", "remove-space", "release-space"]
+    fields = ["command", "name", "owner", "users", "groups", "holder", "settings", "reset", "if_exists", "shards", "view", "patience_ms"]
+    values = [None, True, -1, 1 << 64, 1e300, "", "\0", "\ud800", "é" * 200, [], [-1], [[]], {}, {"": 0}, {"memory": -1}, {"é" * 17: 1}]
+    with site.start(None, 0, ["sh", "-c", "echo; read line; echo $line"]) as bystander:
+        read_line(bystander.stdout)
+        for turn in range(24):
+            request = bytearray(sound[turn % len(sound)])
+            for _ in range(turn // len(sound)):
+                request[dice.randrange(len(request))] = dice.choice([0, 1, 0x80, 0xFF])
+            with connect(site, "snapshots.sock") as link:
+                assert ask(link, COPY).startswith(counted(b""))
+                ask(link, request)
+        for _ in range(300):
+            odd = {"command": dice.choice(commands), "name": "none"} | {field: dice.choice(values) for field in dice.sample(fields, 2)}
+            with connect(site, "users.sock") as link:
+                link.sendall(json.dumps(odd).encode() + dice.choice([b"", b"\0\xff"]) + b"\n")
+                assert link.recv(1) == b"{"
+        assert bystander.communicate("alive\n")[0] == "alive\n"
+
+
+def test_a_node_fills_only_a_private_file_that_the_asker_has_just_made(site, tmp_path):
+    node = some_node(site)
+    with connect(site, "snapshots.sock") as link:
+        part = tmp_path / f"keyspan-pages-{node ^ int.from_bytes(ask(link, COPY)[-8:], 'little'):016x}"
+        other = tmp_path / "other"
+        for file, folder, owner, mode, is_filled in [
+            (other, bytes(other) + b"\0", 0, 0o600, False),
+            (part, bytes(tmp_path), ADA, 0o600, False),
+            (part, bytes(tmp_path), 0, 0o666, False),
+            (part, bytes(tmp_path), 0, 0o600, True),
+        ]:
+            file.touch()
+            file.chmod(mode)
+            os.chown(file, owner, 0)
+            assert ask(link, delegate(node, folder))
+            assert (file.stat().st_size > 0) == is_filled
+
+
+def test_a_snapshot_leaves_other_files_alone(site, tmp_path):
+    others = [tmp_path / name for name in ("keyspan-pages-0123456789abcdef.xz", "keyspan-pages-1", "keyspan-pages-of-last-tuesday", f"{MAIN}.new.txt")]
+    for file in others:
+        file.touch()
+    site.space("snapshot", "job", tmp_path)
+    assert all(file.exists() for file in others)
+
+
+@pytest.mark.parametrize("first", [0, 1])
+def test_two_commands_without_locks_leave_a_whole_snapshot(site, stopped, tmp_path, first):
+    site.space("snapshot", "job", tmp_path)
+    commands = [stopped(site.words("space", node, "snapshot", "job", tmp_path)) for node in (0, 1)]
+    for command in commands[first], commands[1 - first]:
+        finish(command)
+        assert is_whole(site, tmp_path)
+    assert [command.returncode for command in commands] == [1, 0]
+    assert len(list(tmp_path.glob("keyspan-pages-*"))) == 1
+
+
+def test_a_rename_that_wrongly_fails_leaves_a_whole_snapshot(site, stopped, tmp_path):
+    site.space("snapshot", "job", tmp_path)
+    assert finish(stopped(site.words("space", 0, "snapshot", "job", tmp_path), RENAME_LIES="1")) == 1
+    assert is_whole(site, tmp_path)
+
+
+def test_root_follows_a_link_only_when_it_trusts(site, tmp_path):
+    site.space("snapshot", "job", tmp_path)
+    (tmp_path / MAIN).symlink_to((tmp_path / MAIN).rename(tmp_path / "elsewhere"))
+    words = ["restore", tmp_path, "--as", "linked", "--renumber"]
+    assert "--trust" in refusal(site, *words)
+    site.space(*words, "--trust")
+
+
+def test_a_saving_shutdown_whose_holds_have_ended_stops_nothing(stopped, tmp_path):
+    for site in open_site(4):
+        shutdown = stopped(site.words("shutdown", 3, "--save", tmp_path / "all"))
+        os.kill(site.cluster.ask_agent(3, "status")["warden_pid"], signal.SIGKILL)
+        site.perl(None, 0, MAKE)
+        eventually(lambda: site.cluster.ask_agent(3, "status")["serving"])
+        assert finish(shutdown) == 1
+        assert len(site.objects("default")) == 1
