@@ -4,16 +4,18 @@ import contextlib
 import json
 import os
 import random
+import re
 import signal
 import socket
 import struct
 import subprocess
+from pathlib import Path
 
 import pytest
 from localcluster import eventually
 from support import PIPES, read_line
 from test_snapshots import MAIN, refusal
-from test_spaces import ADA, MAKE, open_site
+from test_spaces import ADA, BOB, MAKE, open_site
 
 FILL = "shmwrite(shmget(1, 2 << 20, 01600), 'y' x (2 << 20), 0, 2 << 20)"
 
@@ -175,6 +177,53 @@ def test_root_follows_a_link_only_when_it_trusts(site, tmp_path):
     words = ["restore", tmp_path, "--as", "linked", "--renumber"]
     assert "--trust" in refusal(site, *words)
     site.space(*words, "--trust")
+
+
+def stop_a_writer(agent, command):
+    """Gives a pidfd, unless the command ends before one is caught."""
+    while command.poll() is None:
+        for child in Path(f"/proc/{agent}/task/{agent}/children").read_text().split():
+            with contextlib.suppress(OSError):
+                if b"\0space\0" in Path(f"/proc/{child}/cmdline").read_bytes():
+                    writer = os.pidfd_open(int(child))
+                    signal.pidfd_send_signal(writer, signal.SIGSTOP)
+                    if eventually(lambda pid=child: re.search(r"\) ([TZ]) ", Path(f"/proc/{pid}/stat").read_text()))[1] == "T":
+                        return writer
+    return None
+
+
+def test_the_pages_of_a_writer_that_hangs_come_through_the_command(site, tmp_path):
+    site.perl("large", 0, "shmwrite(shmget(1, 60 << 20, 01600), 'y' x (60 << 20), 0, 60 << 20)")
+    agent = (site.cluster.directory / "node1/agent.pid").read_text().split()[0]
+    writer = None
+    while writer is None:
+        command = subprocess.Popen(site.words("space", 0, "snapshot", "large", tmp_path))
+        writer = stop_a_writer(agent, command)
+        try:
+            assert command.wait(60) == 0
+        finally:
+            command.kill()
+            if writer is not None:
+                signal.pidfd_send_signal(writer, signal.SIGKILL)
+    site.space("remove", "large")
+    site.space("restore", tmp_path)
+    assert site.perl("large", 1, "shmread(shmget(1, 0, 0), $got, 0, 60 << 20); print $got =~ tr/y//") == str(60 << 20)
+    site.space("remove", "large")
+
+
+def test_a_snapshot_has_the_settings_and_guests_of_its_instant(site, tmp_path):
+    site.space("create", "changing")
+    site.space("allow", "changing", "--users", BOB)
+    holder = "$| = 1; semop(semget(1, 1, 01600), pack('s*', 0, 1, 010000)); print qq(\\n); <STDIN>"
+    with site.start("changing", 0, ["perl", "-e", holder]) as job, connect(site, "snapshots.sock") as link:
+        read_line(job.stdout)
+        link.sendall(counted(struct.pack("<I", 0) + counted(b"changing") + struct.pack("<BBIB", 1, 0, 60, 0)))
+        site.space("list", node=0)  # the agent has read the request
+        site.space("allow", "changing", "--users", ADA, node=0)
+        site.space("set", "changing", "--limit", "msgmax=77", node=0)
+        job.communicate()
+        reply = link.recv(4096)
+    assert struct.pack("<II", 1, ADA) in reply and counted(b"msgmax") + struct.pack("<Q", 77) in reply
 
 
 def test_a_saving_shutdown_whose_holds_have_ended_stops_nothing(stopped, tmp_path):
