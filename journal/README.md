@@ -626,3 +626,19 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [workers-oom-stops-node](bugs/workers-oom-stops-node.md) | One spread worker's OOM kill stopped its node's agent |
 | [swapped-warden-misses-fence](bugs/swapped-warden-misses-fence.md) | A warden that waited for swap let its programs outlive their lease |
 | [spread-imitated-its-files](bugs/spread-imitated-its-files.md) | A spread worker's pipes and files were imitations, which lost data in silence |
+- [Root restored a user's forgery through a link](bugs/restore-trusts-users-link.md)
+- [A saving shutdown kept a removed space in place of its namesake](bugs/save-keeps-old-namesake.md)
+- [A saving shutdown left out a new space](bugs/save-misses-new-space.md)
+- [A saving shutdown lost or repeated messages](bugs/save-misses-woken-calls.md)
+- [A saving shutdown succeeded after its holds had ended](bugs/save-outlives-its-hold.md)
+- [A hung writer kept every job paused](bugs/save-waits-for-hung-writer.md)
+- [A saving shutdown missed a semop that an undo had woken](bugs/shutdown-misses-semop.md)
+- [A snapshot deleted other files](bugs/snapshot-deletes-other-files.md)
+- [A snapshot filled another user's file](bugs/snapshot-fills-others-file.md)
+- [A snapshot had older settings than objects](bugs/snapshot-has-old-settings.md)
+- [A rename that wrongly failed destroyed both snapshots](bugs/snapshot-rename-error.md)
+- [One malformed request ended an agent](bugs/snapshot-request-ends-agent.md)
+- [A snapshot showed a worker's end without its last message](bugs/snapshot-undo-passes-hold.md)
+- [Two snapshots in a folder without locks left none](bugs/snapshot-without-locks.md)
+- [A node wrote where the asker could not](bugs/snapshot-writer-leaves-sandbox.md)
+- [`snapshot --unlocked` hid a sleeper](bugs/unlocked-hides-sleeper.md)

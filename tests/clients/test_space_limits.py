@@ -104,7 +104,7 @@ def slow_snapshot(site, space):
     def read():
         start = len(space) + 29  # past a Space record with no settings
         (copy,) = struct.unpack_from("<Q", copied, start)
-        return {ask("IQHQ", 1, copy, shard, 0)[0] for shard, *_ in struct.iter_unpack("<HQQQ", copied[start + 12 : -16])}
+        return {ask("IQHQ", 1, copy, shard, 0)[0] for shard, *_ in struct.iter_unpack("<HQQQ", copied[start + 12 : -24])}
 
     with socket.socket(socket.AF_UNIX) as agent:
         agent.connect(str(site.cluster.directory / "node0/run/snapshots.sock"))
