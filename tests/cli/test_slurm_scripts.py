@@ -114,6 +114,13 @@ def test_a_dead_node_keeps_no_space_and_its_late_epilog_takes_only_its_own_run(c
     assert exists(cluster, f"slurm:{requeued}.1")
 
 
+def test_a_rerun_gets_the_memory_that_its_dead_run_had_of_the_cap(cluster, slurm, job):
+    cluster.keyspan("space", "cap", "--user", 1234, "--memory", "1M", "--node", 0)
+    for run in range(3):
+        assert slurm("prolog", 0, job, job_uid=1234, job_restart_count=run) == ""
+    assert exists(cluster, f"slurm:{job}.2")
+
+
 def test_the_next_epilog_makes_up_for_one_whose_retries_were_killed(cluster, slurm, job, folder):
     slurm("prolog", 0, job)
     (folder / "0/setsid").symlink_to("/bin/true")

@@ -300,6 +300,35 @@ def test_a_restore_can_replace_settings_that_no_longer_fit(site, name, folder, t
         assert small.perl(name, 1, FIND) == queue
 
 
+@pytest.mark.parametrize("fill", ["shmget(1, 16 << 10, 01600)", "msgsnd(msgget(1, 01600), pack('qa8000', 1, ''), 0) for 1, 2"])
+def test_not_even_root_restores_a_space_into_a_quota_that_is_too_small(site, name, folder, fill):
+    site.perl(name, 0, fill)
+    site.space("snapshot", name, folder)
+    site.space("remove", name)
+    assert "over the space's quota" in refusal(site, "restore", folder, "--memory", "15K")
+    restore_once_free(site, folder, "--memory", "17K")
+
+
+def test_a_new_cluster_keeps_the_saved_keys_and_avoids_the_old_pids_and_ids(tmp_path):
+    def key(site, others):
+        """The two nodes' files have other inode numbers in each cluster."""
+        script = f"use IPC::SysV 'ftok'; open F, '>', qq(/dev/shm/$_) for reverse 0 .. {others}; print ftok('/dev/shm/0', 1)"
+        (only,) = {site.perl(None, node, script) for node in (0, 1)}
+        return only
+
+    ask = "$queue = msgget(1, 01600); print msgrcv($queue, $got, 0, $$, 04000) ? 'taken' : ''; msgsnd($queue, pack('q', $$ + $_), 0) for 0 .. 20"
+    brief = "print $id = msgget(2, 01600); msgctl($id, 0, 0)"
+    for old in open_site(3):
+        old_key, old_id = key(old, 1), old.perl(None, 0, brief)
+        assert not any(old.perl(None, node, ask) for node in range(3))
+        old.cluster.keyspan("shutdown", "--save", tmp_path / "all")
+    for new in open_site(3):
+        assert key(new, 5) != old_key
+        new.space("restore", tmp_path / "all")
+        taken = [new.perl(None, node, ask) for node in range(3)]
+        assert (taken, key(new, 5), new.perl(None, 0, brief) == old_id) == ([""] * 3, old_key, False)
+
+
 def test_a_failed_restore_leaves_an_empty_space_as_it_was(site, name, folder):
     site.perl(name, 0, MAKE)
     site.space("snapshot", name, folder)

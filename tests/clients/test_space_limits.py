@@ -230,7 +230,34 @@ def test_a_bad_setting_makes_no_space(site, words, complaint):
     assert "bad" not in site.listed()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: limits-folders-stay")
+def test_a_removed_spaces_attached_segment_counts_against_the_cap(site):
+    user = BOB + 1
+    site.space("cap", "--user", user, "--memory", "4M")
+    site.space("create", "first", user=user)
+    holder = "use IPC::SysV 'shmat'; $| = 1; shmat(shmget(0, 3 << 20, 0600), undef, 0) // die; print qq(\\n); <STDIN>"
+    with site.start("first", 0, ["perl", "-e", holder]) as program:
+        read_line(program.stdout)
+        site.space("remove", "first", user=user)
+        assert "at most 1.0 MB" in site.space("create", "second", "--memory", "2M", user=user, check=False).stderr
+        program.communicate(timeout=60)
+    site.space("create", "second", "--memory", "4M", user=user)
+    site.space("remove", "second")
+    site.space("cap", "--user", user, "--memory", "none")
+
+
+def test_a_program_that_could_not_read_its_limits_does_not_start(site):
+    folder = site.cluster.directory / "node0/run/private/limits"
+    folder.mkdir(exist_ok=True)
+    agent = ["nsenter", "--mount", "--target", (site.cluster.directory / "node0/agent.pid").read_text().split()[0]]
+    run_checked([*agent, "sh", "-c", 'mount -t tmpfs -o size=4k full "$0" && echo >"$0/filler"', folder])
+    try:
+        outcome = site.run("cramped", 0, ["cat", "/proc/sys/kernel/msgmnb"], check=False)
+    finally:
+        run_checked([*agent, "umount", "--lazy", folder])
+    assert outcome.returncode != 0 and "No space left" in outcome.stderr
+    assert site.run("cramped", 0, ["cat", "/proc/sys/kernel/msgmnb"]).stdout == "16384\n"
+
+
 def test_a_restarted_agent_keeps_no_files_of_its_old_spaces():
     with LocalCluster(3) as cluster:
         command = [BIN / "keyspan", "run", "--dir", cluster.directory, "--node", "2", "--space", "job", "--"]

@@ -792,6 +792,17 @@ TEST_P(Council, RestartOfEveryNodeIsACleanReboot) {
   for (const Placement& placement : cluster.agent(0).map().shards) EXPECT_EQ(placement.lost_at, 0U);
 }
 
+TEST_P(Council, ARebootedClusterGoesOnWithOtherPids) {
+  TestCluster& cluster = boot();
+  const ClusterMap old = cluster.agent(0).map();
+  for (int machine = 0; machine < 5; ++machine) cluster.crash(machine);
+  cluster.start_all();
+  ASSERT_TRUE(cluster.settles());
+  for (const auto& [node, member] : cluster.agent(0).map().members) {
+    for (const auto& [earlier, was] : old.members) EXPECT_FALSE(was.pids.contains(member.pids.first));
+  }
+}
+
 // The first machine is back, with no shard yet, as the last two stop.
 TEST_P(Council, ANewcomerThatOutlivesTheClusterSeesALossOnlyIfItHadAnAnswer) {
   for (const bool had_an_answer : {false, true}) {

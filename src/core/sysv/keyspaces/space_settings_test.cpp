@@ -28,6 +28,35 @@ class SpaceSettings : public Spaces {
     return {Kind::Segment, key, pages * kPage, IPC_CREAT | 0666};
   }
 
+  // A thread that makes one call after another, each chosen by the last one's result.
+  void loop(const Credentials& who, int node, Request first, std::function<Request(int64_t)> next) {
+    Thread& thread = begin(who, std::move(first), node);
+    thread.observer = [this, &thread, next = std::move(next)] { c.begin(thread, next(*thread.value())); };
+  }
+
+  // Node 0 carries the counts to the shards, and is slow.
+  void run_beside_slow_counts(int steps, const Thread* until = nullptr) {
+    c.check_snapshots = false;
+    while (steps-- > 0 && (until == nullptr || !until->value())) {
+      c.node(0).silent = steps % 8 != 0;
+      c.deliver();
+    }
+  }
+
+  std::optional<int64_t> ask_beside_loops(SpaceCall request) {
+    const Thread& asker = begin({}, std::move(request));
+    run_beside_slow_counts(50'000, &asker);
+    return asker.value();
+  }
+
+  void make_and_remove_for_ever(const Credentials& who, int node, uint64_t pages) {
+    loop(who, node, segment(pages), [this, node, pages](int64_t id) -> Request {
+      EXPECT_GE(id, 0);
+      if (id <= 0) return segment(pages, static_cast<int32_t>(c.random() % 99) * 4 + node);
+      return control(Kind::Segment, static_cast<int32_t>(id), IPC_RMID);
+    });
+  }
+
   Overrides overrides_of(const std::string& name) {
     const auto records =
         decode<std::vector<SpaceRecord>>(call({}, SpaceCall{Verb::List}).result->data).value();
@@ -225,6 +254,65 @@ TEST_F(SpaceSettings, DefaultsAndCapsBindOwnersAndTheirJobs) {
   EXPECT_EQ(set("job", {{"msgmni", 8}}, 0), 0);
   EXPECT_EQ(set("job", {{kMemory, 10}}), 0);
   EXPECT_EQ(overrides_of("job"), (Overrides{{kMemory, 10}, {"msgmnb", 100}, {"msgmni", 8}}));
+}
+
+TEST_F(SpaceSettings, ARefusedChangeBindsNoCall) {
+  const Credentials job = enter("job");
+  make(job, Kind::Segment);
+  loop(job, 2, Get{Kind::Set, 1, 2}, [](int64_t value) {
+    EXPECT_EQ(value, -ENOENT);
+    return Get{Kind::Set, 1, 2};
+  });
+  EXPECT_EQ(ask_beside_loops({.verb = Verb::Set, .name = "job", .overrides = {{kMemory, 1}, {"semmsl", 1}}}), -EDQUOT);
+}
+
+TEST_F(SpaceSettings, AChangeWaitsUntilASuspectHasHeardOrIsExpelled) {
+  enter("job");
+  call({}, SpaceCall{Verb::Watch}, 3);
+  c.set_standing(3, Standing::Suspected);
+  const Thread& change = call({}, SpaceCall{.verb = Verb::Set, .name = "job", .overrides = {{"msgmax", 9}}});
+  EXPECT_FALSE(change.value());
+  c.set_standing(3, Standing::Expelled);
+  c.settle();
+  EXPECT_GE(change.value(), 0);
+}
+
+TEST_F(SpaceSettings, WhatMovesBetweenShardsDuringACountIsNotCountedTwice) {
+  const Credentials job = enter("job");
+  ASSERT_EQ(set("job", {{kMemory, 1000 * kPage}}), 0);
+  for (const int node : {1, 2}) make_and_remove_for_ever(job, node, 40);
+  for (int round = 0; round < 40 && !HasFailure(); ++round) {
+    const uint64_t quota = (round % 2 == 0 ? 1000 : 100) * kPage;
+    EXPECT_GE(ask_beside_loops({.verb = Verb::Set, .name = "job", .overrides = {{kMemory, quota}}}), 0);
+    run_beside_slow_counts(2000);
+  }
+}
+
+TEST_F(SpaceSettings, ARestoreWaitsForNoLaterCount) {
+  std::vector<Credentials> jobs;
+  for (const std::string name : {"a", "b", "c", "d", "e", "f", "g", "h", "i", "j"}) {
+    jobs.push_back(enter(name));
+    ASSERT_EQ(set(name, {{kMemory, kPage}}), 0);
+  }
+  for (const Credentials& job : jobs) loop(job, 2, segment(2), [](int64_t) { return segment(2); });
+  run_beside_slow_counts(500);
+  EXPECT_GT(ask_beside_loops({Verb::Restore, "back"}), 0);
+}
+
+TEST_F(SpaceSettings, TheDefaultSpacesAndRootsPolicyOutliveTheirShard) {
+  ASSERT_EQ(set("default", {{"semmsl", 40'000}, {kMemory, 1000 * kPage}}, 0), 0);
+  ASSERT_EQ(ask(0, {.verb = Verb::SetCaps, .owner = kAda, .overrides = {{kMemory, 100}}}), 0);
+  for (const ShardId shard : {kSpacesShard, ShardId{2}}) {
+    c.lose(shard);
+    c.give_rebirth(shard);
+  }
+  std::vector<const Thread*> gets;
+  for (int32_t key = 1; key < 20; ++key) gets.push_back(&begin({}, Get{Kind::Set, key, 40'000}));
+  enter("job");
+  for (const Thread* get : gets) EXPECT_EQ(get->value(), -ENOENT);
+  EXPECT_EQ(quota_of(overrides_of("job")), 100);
+  EXPECT_EQ(value({}, segment(1001)), -ENOMEM);
+  EXPECT_GE(value({}, segment(1000)), 0);
 }
 
 }  // namespace

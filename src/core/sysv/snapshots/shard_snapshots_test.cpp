@@ -1,6 +1,7 @@
 // What an object shard's copy holds, whatever happens after its instant.
 
 #include "base/codec.h"
+#include "sysv/rules.h"
 #include "sysv/testing/test_spaces.h"
 
 namespace keyspan::sysv {
@@ -175,6 +176,18 @@ TEST_F(Snapshots, ARestoredIdThatEqualsATakenSlotHidesNoObjectFromIpcs) {
         value(who, control(Kind::Queue, static_cast<int32_t>(value(who, control(Kind::Queue, 0, MSG_INFO))),
                            MSG_STAT)),
         own);
+}
+
+TEST_F(Snapshots, SavedMemosReplaceLaterOnesOnlyAtTheCommit) {
+  const ShardId home = shard_of_id(c.settings, target_of(Memo{7}).id);
+  value({}, Memo{7, 1});
+  for (const Verb end : {Verb::Abort, Verb::Commit}) {
+    ASSERT_EQ(ask(0, {Verb::Restore, "default"}), 0);
+    order(Adopt{.record = snapshot::Memo{7, 2}}, home);
+    const Thread& asker = call({}, Memo{7});
+    ASSERT_EQ(ask(0, {end}), 1);
+    EXPECT_EQ(asker.value(), (end == Verb::Commit ? 2 : 1) | Memo::kFixed);
+  }
 }
 
 }  // namespace
