@@ -72,8 +72,9 @@ struct FreezeSpaces {
 struct Restore {
   snapshot::Record record;
   bool may_renumber = false;
+  bool has_new_quota = false;
 
-  KS_FIELDS(record, may_renumber)
+  KS_FIELDS(record, may_renumber, has_new_quota)
 };
 
 struct Commit {

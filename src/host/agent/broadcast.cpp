@@ -22,7 +22,7 @@ void Broadcast::ask(const Json& question, Duration patience, Reply done, NodeId 
   round.done = std::move(done);
   for (const auto& [id, member] : node_.map().members) {
     if (member.suspected || (only != kNoNode && id != only)) continue;
-    round.awaited.insert(id);
+    round.awaited.emplace(id, member.incarnation);
     send_peer_message(node_, id, Subject::Broadcast,
                       encode(PeerMessage{last_number_, false, question.dump()}));
   }
@@ -57,9 +57,9 @@ void Broadcast::answer(NodeId asker, uint64_t number, const std::string& questio
 
 void Broadcast::on_map_changed() {
   for (auto& [number, round] : open_) {
-    absl::erase_if(round.awaited, [&](NodeId node) {
-      const Member* member = node_.map().find(node);
-      return member == nullptr || member->incarnation == kNoIncarnation;
+    absl::erase_if(round.awaited, [&](const auto& asked) {
+      const Member* member = node_.map().find(asked.first);
+      return member == nullptr || member->incarnation == kNoIncarnation || member->incarnation != asked.second;
     });
     if (round.awaited.empty()) round.deadline = clock_.now();
   }

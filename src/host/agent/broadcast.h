@@ -1,7 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <functional>
 #include <nlohmann/json.hpp>
@@ -28,14 +28,14 @@ class Broadcast {
   void ask(const Json& question, Duration patience, Reply done, NodeId only = kNoNode);
 
   void on_peer_message(NodeId from, const Bytes& peer_message);
-  void on_map_changed();  // no round waits for a node that has been expelled
+  void on_map_changed();  // no round waits for a node that has been expelled, even if it is back
   Time next_deadline() const;
   void tick();
 
  private:
   struct Round {
     Time deadline;
-    absl::flat_hash_set<NodeId> awaited;
+    absl::flat_hash_map<NodeId, Incarnation> awaited;
     Json answers = Json::object();
     Reply done;
   };

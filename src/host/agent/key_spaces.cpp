@@ -176,11 +176,16 @@ struct KeySpaces::Use {
   uint64_t entries = 0;
 };
 
+KeySpaces::KeySpaces(node::Node& node, const SpaceWatch& watch, std::filesystem::path run_dir)
+    : node_(node), watch_(watch), run_dir_(std::move(run_dir)) {
+  std::error_code stays;
+  std::filesystem::remove_all(run_dir_ / warden::kSpacesLimits, stays);  // the last incarnation's
+}
+
 std::shared_ptr<KeySpaces::Use> KeySpaces::count_entry(sysv::KeySpaceId space, const std::string& name) {
   std::shared_ptr<Use> use = uses_[space].lock();
   if (!use) uses_[space] = use = std::make_shared<Use>(self_, space, name);
   ++use->entries;
-  if (!use->published) publish_limits();
   return use;
 }
 
@@ -189,15 +194,16 @@ void KeySpaces::publish_limits() try {
     warden::publish_limits(warden::limits_folder(run_dir_), limits);
     published_ = limits;
   }
-  for (const auto& [space, kept] : uses_) {
-    const std::shared_ptr<Use> use = kept.lock();
-    if (const Limits limits = watch_.limits(space); limits != use->published) {
-      warden::publish_limits(warden::limits_folder(run_dir_, use->name), limits);
-      use->published = limits;
-    }
-  }
+  for (const auto& [space, use] : uses_) publish_limits(*use.lock());
 } catch (const std::system_error& error) {
   os::warn_sparingly(fmt::format("cannot show a key space's limits in /proc: {}", error.what()));
+}
+
+void KeySpaces::publish_limits(Use& use) {
+  if (const Limits limits = watch_.limits(use.space); limits != use.published) {
+    warden::publish_limits(warden::limits_folder(run_dir_, use.name), limits);
+    use.published = limits;
+  }
 }
 
 void KeySpaces::leave(const Use& use) {
@@ -227,7 +233,13 @@ void KeySpaces::enter(pid_t runner, const std::string& name,
       [this, call, done = std::move(done)](const sysv::Result& result) {
         if (result.value < 0) return done(absl::FailedPreconditionError(explain(call, result)));
         const auto space = static_cast<sysv::KeySpaceId>(result.value);
-        done(warden::KeySpace{space, call.name, count_entry(space, call.name)});
+        const std::shared_ptr<Use> use = count_entry(space, call.name);
+        try {
+          publish_limits(*use);
+        } catch (const std::system_error& error) {
+          return done(absl::FailedPreconditionError(error.what()));
+        }
+        done(warden::KeySpace{space, call.name, use});
       });
 }
 

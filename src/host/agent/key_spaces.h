@@ -24,8 +24,7 @@ class KeySpaces final : sysv::Waiter {
   using Json = admin::Server::Json;
   using Names = std::map<sysv::KeySpaceId, std::string>;
 
-  KeySpaces(node::Node& node, const SpaceWatch& watch, std::filesystem::path run_dir)
-      : node_(node), watch_(watch), run_dir_(std::move(run_dir)) {}
+  KeySpaces(node::Node& node, const SpaceWatch& watch, std::filesystem::path run_dir);
 
   // Brings up to date what this node's programs see in /proc/sys/kernel.
   void publish_limits();
@@ -53,6 +52,7 @@ class KeySpaces final : sysv::Waiter {
   struct Use;
 
   std::shared_ptr<Use> count_entry(sysv::KeySpaceId space, const std::string& name);
+  void publish_limits(Use& use);
   void leave(const Use& use);
   void list(const sysv::Credentials& who, bool only_quotas, const admin::Server::Reply& reply);
 

@@ -39,7 +39,8 @@ void Restoration::add(const admin::Restore& request, const Reply& reply) {
   };
   if (!error_.empty() || is_over_) return done("the restore is over");
   try {
-    if (const auto* space = std::get_if<snapshot::Space>(&request.record)) return begin_space(*space, done);
+    if (const auto* space = std::get_if<snapshot::Space>(&request.record)) return begin_space(*space, request.has_new_quota, done);
+    if (const auto* policy = std::get_if<snapshot::Policy>(&request.record)) return add_policy(*policy, done);
     if (const auto* pages = std::get_if<snapshot::Pages>(&request.record)) return add_pages(*pages, done);
     add_to_table(request, done);
   } catch (const std::runtime_error& refusal) {
@@ -47,7 +48,7 @@ void Restoration::add(const admin::Restore& request, const Reply& reply) {
   }
 }
 
-void Restoration::begin_space(const snapshot::Space& space, const Done& done) {
+void Restoration::begin_space(const snapshot::Space& space, bool has_new_quota, const Done& done) {
   if (unanswered_ > 1) return done(refusal_text(-EINVAL));
   if (space.name == sysv::kDefaultSpaceName && space.salt != sysv::salt_of(sysv::kDefaultSpace))
     return done("only the default space can be restored as the default space");
@@ -59,18 +60,29 @@ void Restoration::begin_space(const snapshot::Space& space, const Done& done) {
                              .space = space.salt,
                              .overrides = space.settings,
                              .number = number_};
-  spaces_.ask(who_, call, [this, call, done](const sysv::Result& result) {
+  spaces_.ask(who_, call, [this, call, has_new_quota, done](const sysv::Result& result) {
     if (result.value < 0) return done(explain(call, result));
     ++spaces_begun_;
     space_ = result.value;
-    vetting_.emplace(node_.map().settings, who_, space_, decode<sysv::Overrides>(result.data).value());
+    vetting_.emplace(node_.map().settings, who_, space_, decode<sysv::Overrides>(result.data).value(), has_new_quota);
     done({});
   });
+}
+
+void Restoration::add_policy(const snapshot::Policy& policy, const Done& done) {
+  if (who_.uid != 0) return done(explain({Verb::SetCaps}, {-EPERM}));
+  std::string flaw = sysv::flaw_of(policy.defaults);
+  for (const auto& [user, caps] : policy.caps) {
+    if (flaw.empty()) flaw = sysv::flaw_of(caps);
+  }
+  policy_ = {policy.defaults, policy.caps};
+  done(flaw);
 }
 
 void Restoration::add_to_table(const admin::Restore& request, const Done& done) {
   if (!vetting_) return done(refusal_text(-EINVAL));
   const ShardId home = vetting_->admit(request.record);
+  pids_.add(request.record);
   const auto* segment = std::get_if<snapshot::Segment>(&request.record);
   const auto hear = [this, done, serial = segment != nullptr ? segment->serial : 0](
                         const std::vector<sysv::Done>& answers) {
@@ -104,9 +116,16 @@ void Restoration::commit(const Reply& reply) {
   if (!error_.empty()) return reply({error_});
   if (unanswered_ != 0 || std::exchange(is_over_, true))
     return reply({"the restore cannot be committed now"});
+  broadcast_.ask({{"command", "pass-pids"}, {"user", who_.uid}, {"pids", pids_.highest()}}, node_.map().settings.lease,
+                 [self = shared_from_this(), reply](const Broadcast::Json&) {
+                   if (!self->serving_.expired()) self->commit_spaces(reply);
+                 });
+}
+
+void Restoration::commit_spaces(const Reply& reply) {
   const auto has_lost = [&](const Placement& shard) { return shard.lost || shard.lost_at > begun_at_; };
   if (std::ranges::any_of(node_.map().shards, has_lost)) return reply({refusal_text(-EIO)});
-  spaces_.ask({}, {.verb = Verb::Commit, .number = number_},
+  spaces_.ask({}, {.verb = Verb::Commit, .number = number_, .policy = policy_},
               [self = shared_from_this(), reply](const sysv::Result& result) {
                 if (result.value != self->spaces_begun_) return reply({refusal_text(-EIO)});
                 reply({.renumbered = self->renumbered_});

@@ -264,7 +264,7 @@ void SnapshotServer::write_part(const Broadcast::Json& question, const Broadcast
 Restoration& SnapshotServer::restoration_of(uint64_t id) {
   Client& client = clients_.at(id);
   if (!client.restoration)
-    client.restoration = std::make_shared<Restoration>(node_, spaces_, client.who, id, self_);
+    client.restoration = std::make_shared<Restoration>(node_, spaces_, broadcast_, client.who, id, self_);
   return *client.restoration;
 }
 

@@ -21,7 +21,6 @@ struct Options {
 struct Contents {
   std::vector<std::string> names;  // of the spaces to restore
   std::vector<uint64_t> parts;     // theirs
-  std::optional<snapshot::Policy> policy;
 };
 
 // Calls `take` with the chosen spaces' records, and the cluster's that follow the first of them.
@@ -35,8 +34,8 @@ Contents read_main_file(const Options& options, const std::function<void(const s
       space->settings = sysv::changed(space->settings, options.settings.parse());
       if (is_chosen) contents.names.push_back(space->name);
     }
-    if (const auto* policy = std::get_if<snapshot::Policy>(&record)) {
-      if (geteuid() == 0 && !options.only) contents.policy = *policy;
+    if (std::holds_alternative<snapshot::Policy>(record)) {
+      if (geteuid() == 0 && !options.only) take(record);
     } else if (std::holds_alternative<snapshot::File>(record) ||
                std::holds_alternative<snapshot::Device>(record)) {
       if (geteuid() == 0 && !contents.names.empty()) take(record);
@@ -51,24 +50,16 @@ Contents read_main_file(const Options& options, const std::function<void(const s
   return contents;
 }
 
-void restore_policy(const std::filesystem::path& run_dir, const snapshot::Policy& policy) {
-  const auto set = [&](const char* command, uint32_t user, const Json& settings) {
-    ask_agent(run_dir, {{"command", command}, {"name", ""}, {"owner", user}, {"settings", settings}},
-              std::chrono::seconds(30), admin::kUsersSocket);
-  };
-  set("set-defaults", 0, policy.defaults);
-  for (const auto& [user, caps] : policy.caps) set("set-caps", user, caps);
-}
-
 void restore(const std::filesystem::path& run_dir, const Options& options) {
   const size_t count = read_main_file(options, [](const snapshot::Record&) {}).names.size();
   if (count == 0) throw std::runtime_error("the snapshot has no such space");
   if (options.as && count > 1)
     throw std::runtime_error("the snapshot has several spaces; choose one with --only");
 
+  const bool has_new_quota = options.settings.parse().contains(sysv::kMemory);
   SnapshotLink link(run_dir);
   const Contents contents = read_main_file(options, [&](const snapshot::Record& record) {
-    const admin::Restore request{record, options.renumber};
+    const admin::Restore request{record, options.renumber, has_new_quota};
     std::holds_alternative<snapshot::Space>(record) ? static_cast<void>(link.ask(request))
                                                     : link.send(request);
   });
@@ -88,7 +79,6 @@ void restore(const std::filesystem::path& run_dir, const Options& options) {
   fmt::print("restored {}, with {:.1f} MB of pages\n", fmt::join(contents.names, ", "),
              static_cast<double>(bytes) / (1 << 20));
   if (renumbered != 0) fmt::print("objects with new ids: {}\n", renumbered);
-  if (contents.policy) restore_policy(run_dir, *contents.policy);
 }
 
 }  // namespace

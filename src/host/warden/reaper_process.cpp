@@ -37,6 +37,12 @@ class PidCursor {
     return done;
   }
 
+  // It leaves a gap too, for the processes that began later and left their pids only in a segment.
+  void pass(uint32_t pid) {
+    if (has_gone_round_ || std::exchange(passed_, pid) == pid) return;
+    if (const uint32_t beyond = pid + pids_.count / 32; get() < beyond) write_number(file_, beyond);
+  }
+
   // Rewinds the cursor once it has reached the reserve. Returns when to look again.
   Duration tend() {
     const uint32_t last_pid = get();
@@ -44,6 +50,7 @@ class PidCursor {
     if (taken >= kBusyPids) nap_ /= 4;
     if (last_pid + 1 - pids_.first > reserve_start_) {
       rewind();
+      has_gone_round_ = true;
       return {};  // counting took the time of a nap
     }
     if (++looks_ % kLooksPerCount == 0 && reserve_ < pids_.count / 4) count_reserve();
@@ -82,6 +89,8 @@ class PidCursor {
   int file_;
   PidRange pids_;
   uint32_t seen_ = 0;
+  uint32_t passed_ = 0;
+  bool has_gone_round_ = false;
   uint32_t reserve_ = 0;
   uint32_t reserve_start_ = 0;  // its place in the range
   uint32_t looks_ = 0;
@@ -122,6 +131,7 @@ void run_reaper(Control& control) {
 
   for (;;) {
     while (waitpid(-1, nullptr, WNOHANG | __WALL) > 0) continue;
+    cursor.pass(control.restored_pid);
     const timespec nap{.tv_nsec = cursor.tend().count()};
     ppoll(nullptr, 0, has_programs(control) ? &nap : nullptr, &others);
   }

@@ -316,6 +316,12 @@ void Warden::extend_lease(Time lease_end) {
   eventfd_write(impl_->control_->wake_warden, 1);
 }
 
+void Warden::pass_pids(uint32_t last) const {
+  if (!impl_->control_->pids.contains(last) || last <= impl_->control_->restored_pid) return;
+  impl_->control_->restored_pid = last;
+  os::send_signal(impl_->control_->reaper, kWakeInit);
+}
+
 void Warden::kill_programs(const std::string& why) { impl_->kill_programs(why); }
 void Warden::let_exits_go() { impl_->guards_->exit_gate.reset(); }
 void Warden::refuse_new_programs(const std::string& why) { impl_->entry_->refuse_new(why); }

@@ -20,6 +20,22 @@ struct Grade {
 // The first goes round in more than Linux's 32,768 forks.
 constexpr Grade kGrades[] = {{37'000, 16}, {14'000, 144}, {4000, 230}, {kSmallest, kGradedSpace / kSmallest}};
 
+uint32_t stride_of(const Settings& settings) {
+  return settings.pids_per_node == kGradedPids ? kGrades[0].pids : settings.pids_per_node;
+}
+
+// The offset beyond the newest member, and beyond any later ones that have gone.
+uint32_t end_of_rotation(const ClusterMap& map, Incarnation last_incarnation) {
+  Incarnation newest = kNoIncarnation;
+  uint64_t end = 0;
+  for (const auto& [node, member] : map.members) {
+    if (member.incarnation <= newest) continue;
+    newest = member.incarnation;
+    end = member.pids.first + member.pids.count - kFirstPid;
+  }
+  return (end + uint64_t{last_incarnation - newest} * stride_of(map.settings)) % kGradedSpace;
+}
+
 }  // namespace
 
 bool suits(Settings node, const Settings& cluster) {
@@ -28,18 +44,13 @@ bool suits(Settings node, const Settings& cluster) {
   return node == cluster;
 }
 
-// A new leader starts beyond the newest member, and beyond any later ones that have gone.
+Incarnation resume_rotation(const ClusterMap& old, const Settings& settings) {
+  return (end_of_rotation(old, old.last_incarnation) + stride_of(settings) - 1) / stride_of(settings);
+}
+
 void PidRanges::begin(const ClusterMap& map, Incarnation last_incarnation) {
   taken_.clear();
-  if (cursor_) return;
-  Incarnation newest = kNoIncarnation;
-  uint64_t end = 0;
-  for (const auto& [node, member] : map.members) {
-    if (member.incarnation <= newest) continue;
-    newest = member.incarnation;
-    end = member.pids.first + member.pids.count - kFirstPid;
-  }
-  cursor_ = (end + uint64_t{last_incarnation - newest} * kGrades[0].pids) % kGradedSpace;
+  if (!cursor_) cursor_ = end_of_rotation(map, last_incarnation);
 }
 
 std::optional<PidRange> PidRanges::take(const ClusterMap& map, Incarnation last_incarnation) {

@@ -17,6 +17,10 @@ inline constexpr uint32_t kGradedPids = 0;
 // log holds the default of 0.5.0.
 bool suits(Settings node, const Settings& cluster);
 
+// The last incarnation with which a restarted cluster's first range follows the old cluster's last. Restored
+// objects may name the old processes.
+Incarnation resume_rotation(const ClusterMap& old, const Settings& settings);
+
 // Hands out ranges in rotation, so that a dead process's pid stays unused for as long as possible.
 class PidRanges {
  public:

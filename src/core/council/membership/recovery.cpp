@@ -228,6 +228,7 @@ std::optional<State> Recovery::reboot(const ClusterMap& map, bool waited) {
   uint32_t& pids = state.map.settings.pids_per_node;
   if (map.version != 0 && suits({.pids_per_node = pids}, {.pids_per_node = map.settings.pids_per_node}))
     pids = map.settings.pids_per_node;
+  state.map.last_incarnation = resume_rotation(map, state.map.settings);
   return state;
 }
 

@@ -41,7 +41,10 @@ class Directory final : public Machine {
   }
 
   void encode_state(Encoder& out) const override { out(state_, snapshots_); }
-  void decode_state(Decoder& in) override { in(state_, snapshots_); }
+  void decode_state(Decoder& in) override {
+ in(state_, snapshots_);
+ snapshots_.share_again(state_.extents);
+}
 
  private:
   using Extents = std::map<ExtentId, ExtentRecord>;
@@ -247,8 +250,14 @@ class Directory final : public Machine {
     step.notify(from, encode_notice(std::move(findings)));
   }
 
+  // A record may repack itself as it becomes still, so that comes before the copy. Its charge can end a hold.
   void follow_snapshots(Step& step) {
+    follow_holds(step);
     snapshots_.advance(state_.extents, step);
+    follow_holds(step);
+  }
+
+  void follow_holds(Step& step) {
     for (auto extent = state_.extents.begin(); extent != state_.extents.end();)
       extent = extent->second.is_still() == snapshots_.holds(extent->second) ? std::next(extent)
                                                                              : advance(extent, step);

@@ -74,6 +74,15 @@ void PageSnapshots::advance(const Extents& extents, Step& step) {
   }
 }
 
+void PageSnapshots::share_again(const Extents& extents) {
+  for (auto& [id, snapshot] : snapshots_) {
+    for (Piece& piece : snapshot.pieces) {
+      const auto record = extents.find(piece.copy.extent);
+      if (piece.is_shared && record != extents.end()) piece.copy.data = record->second.saved();
+    }
+  }
+}
+
 void PageSnapshots::take_when_saved(Snapshot& snapshot, const Extents& extents, Step& step) const {
   GrantNumber oldest = UINT64_MAX;
   GrantNumber newest = 0;
@@ -89,7 +98,7 @@ void PageSnapshots::take_when_saved(Snapshot& snapshot, const Extents& extents, 
   for (const auto& [id, record] : extents) {
     if (snapshot.step == Order::Hold && snapshot.covers(record) &&
         (record.saved().pages | record.lost()).any())
-      snapshot.pieces.push_back({{id, record.saved()}, record.lost().any()});
+      snapshot.pieces.push_back({{id, record.saved()}, record.lost().any(), record.rewrites()});
   }
   answer(snapshot.taker, *std::exchange(snapshot.unanswered, std::nullopt), {true}, step);
 }
@@ -99,7 +108,7 @@ bool PageSnapshots::charge(Snapshot& snapshot, const Extents& extents, Step& ste
   int64_t bytes = 0;
   for (Piece& piece : snapshot.pieces) {
     const auto record = extents.find(piece.copy.extent);
-    piece.is_shared &= record != extents.end() && record->second.open_grants().empty();
+    piece.is_shared &= record != extents.end() && record->second.open_grants().empty() && record->second.rewrites() == piece.rewrites;
     if (!piece.is_shared) bytes += std::ssize(piece.copy.data.bytes);
   }
   if (bytes > snapshot.charged && !step.admits(kSnapshots)) return false;

@@ -33,15 +33,19 @@ class PageSnapshots {
   // Ends each step.
   void advance(const Extents& extents, Step& step);
 
+  // Decoding gives each copy storage of its own, which nobody would be charged for.
+  void share_again(const Extents& extents);
+
   KS_FIELDS(shard_, snapshots_)
 
  private:
   struct Piece {
     ExtentCopy copy;
     bool has_lost_pages = false;
-    bool is_shared = true;  // with its record
+    uint64_t rewrites = 0;  // of its record, when it was taken
+    bool is_shared = true;  // with that
 
-    KS_FIELDS(copy, has_lost_pages, is_shared)
+    KS_FIELDS(copy, has_lost_pages, rewrites, is_shared)
   };
 
   struct Snapshot {

@@ -16,7 +16,7 @@ int64_t Memos::resolve(KeySpaceId space, const Memo& memo) {
   auto found = entries.find(name);
   if (found == entries.end()) {
     if (memo.value == 0) return 0;
-    if (entries.size() == kMaxLasting) return -ENOSPC;
+    if (entries.size() >= kMaxLasting) return -ENOSPC;
     found = entries.emplace(name, Entry{memo.value, memo.author}).first;
   }
   Entry& entry = found->second;
@@ -32,6 +32,12 @@ void Memos::save_to(std::vector<snapshot::Record>& records, KeySpaceId space) co
       records.emplace_back(
           snapshot::Memo{at->first.second, at->second.value, at->second.author, entries != &lasting_});
   }
+}
+
+void Memos::restore(const Memos& saved) {
+  for (Entries* entries : {&recent_, &older_}) entries->erase(entries->begin(), entries->upper_bound({kDefaultSpace, UINT64_MAX}));
+  for (const auto& [name, entry] : saved.lasting_) lasting_[name] = entry;
+  for (const Entries* entries : {&saved.recent_, &saved.older_}) recent_.insert(entries->begin(), entries->end());
 }
 
 void Memos::forget(const SpaceRange& spaces) {

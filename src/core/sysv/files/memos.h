@@ -17,6 +17,9 @@ class Memos {
   // See Memo. -ENOSPC if a new one that is not expendable finds no room.
   int64_t resolve(KeySpaceId space, const Memo& memo);
 
+  // Adds the default space's memos from a snapshot. Any that were made before the restore yield to them.
+  void restore(const Memos& saved);
+
   void forget(const SpaceRange& spaces);
   void save_to(std::vector<snapshot::Record>& records, KeySpaceId space) const;
 

@@ -18,6 +18,14 @@ class KeeperJobs {
 
   bool empty() const { return unassigned_.empty() && assigned_.empty(); }
 
+  std::vector<uint64_t> ids() const {
+    std::vector<uint64_t> all;
+    all.reserve(unassigned_.size() + assigned_.size());
+    for (const Job& job : unassigned_) all.push_back(job.id());
+    for (const auto& [name, job] : assigned_) all.push_back(job.id());
+    return all;
+  }
+
   void assign(const StepContext& context) {
     const Origin& keeper = context.step.keeper;
     if (keeper.incarnation == kNoIncarnation) return;

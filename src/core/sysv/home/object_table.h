@@ -132,7 +132,7 @@ class ObjectTable {
     if (Entry* entry = find(news.segment, false)) entry->object.hear(from, news, context);
   }
 
-  // These six are for ShardSnapshots. `adopt` gives the id, or -errno.
+  // These seven are for ShardSnapshots. `adopt` gives the id, or -errno.
   void visit(KeySpaceId space, absl::FunctionRef<void(const Object&)> look) const {
     for (const auto& [id, entry] : entries_) {
       if (entry.object.header.space == space) look(entry.object);
@@ -164,6 +164,8 @@ class ObjectTable {
     entry.charge(context);
     return entry.object.header.id;
   }
+
+  void skip_early_ids(const StepContext& context) { slots_.skip_early_ids(chance(context)); }
 
   Object* find_object(int32_t id) {
     Entry* entry = find(id, false);
@@ -251,6 +253,8 @@ class ObjectTable {
   using Entry = ObjectEntry<Object>;
   using Task = typename Entry::Task;
 
+  static uint64_t chance(const StepContext& context) { return context.step.wall.time_since_epoch() / 1us; }
+
   // Null if the space is closed.
   Registry* registry_of(KeySpaceId space) {
     return closed_.contains(space) ? nullptr : &registries_.try_emplace(space, blank_).first->second;
@@ -263,7 +267,7 @@ class ObjectTable {
             },
             [this, &context](Header header, const Call& call) {
               const std::optional<int32_t> id =
-                  slots_.take(header.space, context.step.wall.time_since_epoch() / 1us);
+                  slots_.take(header.space, chance(context));
               if (!id) return -ENOSPC;
               header.id = *id;
               Entry& entry = entries_[header.id];

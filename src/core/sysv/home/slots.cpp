@@ -46,7 +46,8 @@ bool Slots::is_id(int32_t number) {
   return number >= kLowestId || static_cast<uint32_t>(number) < kSlotCount;
 }
 
-// Once it is removed it must not come back soon, so a series that was about to reach it goes on behind it.
+// Once it is removed it must not come back soon, so a series that was about to reach it goes on behind it,
+// and behind the next ones, which the saved cluster may have made and removed.
 bool Slots::claim(int32_t id, KeySpaceId space, absl::FunctionRef<void(int32_t other)> on_move) {
   if (is_full(space) || slots_.contains(id) || !is_id(id) || slot_of(id) >= nth_slot(kSeriesCount))
     return false;
@@ -62,8 +63,15 @@ bool Slots::claim(int32_t id, KeySpaceId space, absl::FunctionRef<void(int32_t o
     return (step + kSeriesLength - start % kSeriesLength) % kSeriesLength;
   };
   const uint64_t ahead = distance_from(offset_ + shift_of(space) + series.used);
-  series.used += ahead < kSeriesLength / 2 ? ahead + 1 : 1;  // at least past the id that equals this slot
+  series.used += ahead < kSeriesLength / 2 ? ahead + kSeriesLength / 64 : 1;  // at least past the id that equals this slot
   return true;
+}
+
+void Slots::skip_early_ids(uint64_t chance) {
+  for (uint32_t index = 0; index < kSeriesCount; ++index) {
+    uint64_t& used = series_[nth_slot(index)].used;
+    used = std::max(used, kSeriesLength / 4 + chance % (kSeriesLength / 4));
+  }
 }
 
 void Slots::occupy(int32_t id, KeySpaceId space) {

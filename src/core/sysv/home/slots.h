@@ -32,6 +32,10 @@ class Slots {
   bool claim(int32_t id, KeySpaceId space, absl::FunctionRef<void(int32_t other)> on_move);
   static bool is_id(int32_t number);
 
+  // Every cluster begins the default space's ids alike, and restored data may name ones that were removed. So
+  // each series goes on at a random place in its second quarter, unless it is further already.
+  void skip_early_ids(uint64_t chance);
+
   void give_back(int32_t id, KeySpaceId space);
 
   uint32_t slot(int32_t id) const { return slots_.at(id); }

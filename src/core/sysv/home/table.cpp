@@ -128,8 +128,9 @@ class Table final : public Machine {
     if (call.expiry)  // so that no time overflows
       call.expiry->life = std::clamp(call.expiry->life, Duration(), Duration::max() / 4);
     if (call.interrupted == kAbandoned) return context.reply(call, -kNeverSlept);
+    if (!reminders_.empty() && std::holds_alternative<Get>(call.request)) return unsure_.push_back(std::move(call));
     if (const int error = argument_error(call.request, limits_for(call))) return context.reply(call, -error);
-    if (std::holds_alternative<SpaceCall>(call.request)) return spaces_.call(call, context);
+    if (std::holds_alternative<SpaceCall>(call.request)) return spaces_.call(std::move(call), context);
     if (const auto* mounted = std::get_if<FileSystem>(&call.request))
       return context.reply(call, device_numbers_.resolve(*mounted));
     if (const auto* file = std::get_if<Sighting>(&call.request)) {
@@ -138,6 +139,7 @@ class Table final : public Machine {
     }
     if (const auto* memo = std::get_if<Memo>(&call.request)) {
       const KeySpaceId space = call.subject.credentials.space;
+      if (snapshots_.is_restoring(space) && snapshots_.hold(call)) return;
       const int64_t value = closed_.contains(space) ? -EIDRM : memos_.resolve(space, *memo);
       return context.reply(call, value >= 0 && birth_.lost_at != 0 ? value | Memo::kRecordLost : value);
     }
@@ -147,9 +149,6 @@ class Table final : public Machine {
   }
 
   void enter(Call&& call, const StepContext& context) {
-    if (!reminders_.empty() && std::holds_alternative<Get>(call.request) &&
-        call.subject.credentials.space != kDefaultSpace)
-      return unsure_.push_back(std::move(call));
     // As on Linux, a message needs its memory before it finds its queue.
     if (const auto* send = std::get_if<Send>(&call.request);
         send != nullptr && !context.affords(call, send->text.size() + kBytesPerMessage))
@@ -230,7 +229,7 @@ class Table final : public Machine {
     if (bears_on_gets && lender_.hold_change(from, order, {config.space, config.space}, context)) return;
     configure(order.config, context);
     release_held(context);
-    context.tell(from, order.call, Done{static_cast<int64_t>(configs_.used(order.config.space))});
+    context.tell(from, order.call, Done{0, encode(configs_.answer(config))});
   }
 
   void release_held(const StepContext& context) {
@@ -314,7 +313,7 @@ class Table final : public Machine {
   }
 
   void handle(const Origin& from, const AskRemoved& ask, const StepContext& context) {
-    context.tell(from, ask.call, spaces_.reminder());
+    spaces_.remind(from, ask.call, context);
   }
 
   void handle(const Origin& from, const Reminder& reminder, const StepContext& context) {
@@ -371,7 +370,7 @@ class Table final : public Machine {
                              spaces_, std::bind_front(&Table::new_storage_id, this)}};
   KeeperJobs<Free> frees_;  // of destroyed segments' pages
   KeeperJobs<Remind> reminders_;
-  std::vector<Call> unsure_;  // look-ups in spaces that the reminder may show to be removed
+  std::vector<Call> unsure_;  // gets, which need the reminder's removals and limits
 };
 
 }  // namespace

@@ -12,11 +12,21 @@ uint64_t quota_cost(Kind kind, uint64_t size) {
 }
 
 bool ShardSpaces::configure(const SpaceConfig& config) {
+  if (config.version == 0) return false;
   Config& own = configs_[config.space];
-  if (config.version <= own.version) return false;
-  own = {config.version, limits_with(config.overrides, usual_), quota_of(config.overrides) != 0,
-         used(config.space)};
+  if (config.version <= own.given.version) return false;
+  const uint64_t bytes = used(config.space);
+  own = {config, limits_with(config.overrides, usual_), quota_of(config.overrides) != 0, bytes, bytes, own.least};
   return true;
+}
+
+Configured ShardSpaces::answer(const SpaceConfig& config) const {
+  Configured answer{config.space, config.version, used(config.space)};
+  if (const auto own = configs_.find(config.space); own != configs_.end()) {
+    answer.least = own->second.least_before;
+    if (config.version == 0) answer.newest = own->second.given;
+  }
+  return answer;
 }
 
 void ShardSpaces::forget(const SpaceRange& spaces) {
@@ -30,6 +40,8 @@ void ShardSpaces::settle(KeySpaceId space, uint64_t& counted, uint64_t bytes) {
   use.carries += __builtin_add_overflow(use.bytes, bytes, &use.bytes) ? 1 : 0;
   use.carries -= __builtin_sub_overflow(use.bytes, std::exchange(counted, bytes), &use.bytes) ? 1 : 0;
   if (use.bytes == 0 && use.carries == 0) used_.erase(space);
+  if (const auto config = configs_.find(space); config != configs_.end())
+    config->second.least = std::min(config->second.least, used(space));
 }
 
 uint64_t ShardSpaces::used(KeySpaceId space) const {
@@ -46,7 +58,7 @@ bool ShardSpaces::has_room(KeySpaceId space, uint64_t bytes) const {
 
 void ShardSpaces::take(KeySpaceId space, const MemoryLoan& loan) {
   const auto config = configs_.find(space);
-  if (config != configs_.end() && config->second.version == loan.version)
+  if (config != configs_.end() && config->second.given.version == loan.version)
     config->second.allowance += loan.bytes;
 }
 

@@ -32,6 +32,7 @@ class ShardSpaces {
 
   // False if a later one has come first.
   bool configure(const SpaceConfig& config);
+  Configured answer(const SpaceConfig& config) const;
 
   // A removed space's settings bind its last objects here, and then go with the next range that covers it.
   void forget(const SpaceRange& spaces);
@@ -53,12 +54,14 @@ class ShardSpaces {
 
  private:
   struct Config {
-    uint64_t version = 0;
+    SpaceConfig given;
     Limits limits;
     bool has_quota = false;
     uint64_t allowance = 0;
+    uint64_t least = 0;         // in use since this config came
+    uint64_t least_before = 0;  // and under the one before
 
-    KS_FIELDS(version, limits, has_quota, allowance)
+    KS_FIELDS(given, limits, has_quota, allowance, least, least_before)
   };
 
   // Sparse segments can add up to more than 64 bits.

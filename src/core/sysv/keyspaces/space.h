@@ -89,8 +89,9 @@ struct SpaceCall {
   bool resets = false;  // what was set before is forgotten
   uint64_t number = 0;
   uint64_t room = 0;
+  SitePolicy policy;  // that a Commit adds, for root
 
-  KS_FIELDS(verb, name, owner, guests, holder, space, entries, overrides, resets, number, room)
+  KS_FIELDS(verb, name, owner, guests, holder, space, entries, overrides, resets, number, room, policy)
 };
 
 // Both ends are in it.

@@ -7,6 +7,17 @@
 
 namespace keyspan::sysv {
 
+// Begins the counts that the call still needs. Only one that began after it came can speak against it.
+bool SpaceDirectory::has_counted_remains(const Call& call, uint32_t owner) {
+  bool has_all = true;
+  for (auto& [id, remains] : remains_) {
+    if (remains.owner != owner || remains.counted > call.arrived) continue;
+    has_all = false;
+    if (remains.is_swept && remains.asked == remains.counted) configs_.add({id, remains.asked = ++last_version_});
+  }
+  return has_all;
+}
+
 // Empty if the call has been refused. Caps bind what a user asks for, and lower what a new space would
 // otherwise get, so they also hold for the spaces that root makes for a user's jobs.
 std::optional<Overrides> SpaceDirectory::within_caps(const Call& call, uint32_t owner, const Space* space,
@@ -25,6 +36,9 @@ std::optional<Overrides> SpaceDirectory::within_caps(const Call& call, uint32_t 
     for (const auto& [id, other] : spaces_) {
       if (other.record.owner == owner && &other != space)
         left->second -= std::min(left->second, quota_of(other.record.overrides));
+    }
+    for (const auto& [id, remains] : remains_) {
+      if (remains.owner == owner) left->second -= std::min(left->second, remains.bytes);
     }
   }
   Overrides values{{kMemory, UINT64_MAX}};
@@ -48,6 +62,7 @@ void SpaceDirectory::begin_change(const Call& call, Space& space, Overrides want
     space.restore = Restore{call.from, request.number, ++last_version_, space.record.overrides};
   if (quota_of(wanted) > quota_of(space.record.overrides)) watchers_.outdate();
   change_ = Change{call, space.record.id, std::move(wanted), is_new};
+  if (space.restore) change_->earlier_sweeps = sweeps_.ids();
 }
 
 void SpaceDirectory::advance(const StepContext& context) {
@@ -77,7 +92,7 @@ bool SpaceDirectory::advance_change(const StepContext& context) {
     return true;
   }
   Space& space = found->second;
-  if (space.ledger.is_counting() && (change.stage == Stage::Probe || change.stage == Stage::Count ||
+  if (space.ledger.is_counting() && (change.stage == Stage::Probe || change.stage == Stage::Count || change.stage == Stage::Spread ||
                                      (change.stage == Stage::Announce && change.error != 0)))
     return false;
   const uint64_t quota = quota_of(change.wanted);
@@ -85,7 +100,8 @@ bool SpaceDirectory::advance_change(const StepContext& context) {
   const bool restores = std::get<SpaceCall>(change.call.request).verb == SpaceCall::Verb::Restore;
 
   if (change.stage == Stage::Announce) {
-    if (!watchers_.have_all_heard(context)) return false;
+    // A node's programs check some limits themselves, so even a suspect must hear, or be expelled.
+    if (!watchers_.have_all_heard(change.error == 0 ? absl::btree_set<Origin>() : context.suspects)) return false;
     end_change(context);
   } else if (change.stage == Stage::Probe && space.ledger.counted() == 0 && change.call.from != Origin()) {
     const Change probe = *std::exchange(change_, std::nullopt);
@@ -95,18 +111,25 @@ bool SpaceDirectory::advance_change(const StepContext& context) {
     publish(space);
   } else if (change.stage == Stage::Weigh) {
     // A restore needs ids that an earlier removal or restore may still hold.
-    if (!watchers_.have_all_heard(context) || (restores && !(sweeps_.empty() && configs_.empty())))
+    const auto is_earlier_config = [&](uint64_t version) { return restores && version < space.restore->number; };
+    const auto is_earlier_sweep = [&](KeySpaceId id) { return std::ranges::count(change.earlier_sweeps, id) != 0; };
+    if (!watchers_.have_all_heard(context.suspects) || std::ranges::any_of(configs_.ids(), is_earlier_config) ||
+        std::ranges::any_of(sweeps_.ids(), is_earlier_sweep))
       return false;
     change.stage = Stage::Count;
     quota > std::max(old_quota, watchers_.room()) ? fail(ENOMEM, watchers_.room()) : publish(space);
-  } else if (const uint64_t used = space.ledger.counted();
-             restores ? used > 0 : quota != 0 && quota != old_quota && used > quota) {
-    fail(restores ? EBUSY : EDQUOT, used);
-    publish(space);
-  } else {
-    space.record.overrides = change.wanted;
+  } else if (change.stage == Stage::Spread) {
     watchers_.outdate();
     change.stage = Stage::Announce;
+  } else if (const uint64_t used = space.ledger.counted();
+             restores ? used > 0 : quota != 0 && quota != old_quota && used > quota) {
+    if (restores || space.ledger.surely_used() > quota) fail(restores ? EBUSY : EDQUOT, used);
+    publish(space);
+  } else {
+    const bool has_new_limits = config_of(space).overrides != change.wanted;
+    space.record.overrides = change.wanted;
+    change.stage = Stage::Spread;
+    if (has_new_limits) publish(space);
   }
   return true;
 }
@@ -151,8 +174,9 @@ size_t SpaceDirectory::end_restores(const Origin& by, std::optional<uint64_t> to
 SpaceConfig SpaceDirectory::config_of(const Space& space) const {
   const bool is_on_trial =
       change_ && change_->space == space.record.id && change_->stage == Change::Stage::Count;
-  return {space.record.id, space.ledger.version(), is_on_trial ? change_->wanted : space.record.overrides,
-          space.restore ? space.restore->number : 0, space.committed};
+  const Overrides& own = space.record.overrides;
+  return {space.record.id, space.ledger.version(), is_on_trial ? changed(own, {{kMemory, quota_of(change_->wanted)}}) : own,
+          space.restore ? space.restore->number : 0, space.committed, space.record.id == kDefaultSpace ? policy_ : SitePolicy()};
 }
 
 void SpaceDirectory::publish(Space& space) {
@@ -165,8 +189,21 @@ void SpaceDirectory::on_configured(const Origin& keeper, const Configured& resul
   if (!configs_.finish(keeper, result.version)) return;
   if (const auto space = spaces_.find(result.space); space != spaces_.end())
     space->second.ledger.end_count(result);
+  if (const auto remains = remains_.find(result.space); remains != remains_.end() && result.version == remains->second.asked) {
+    remains->second.counted = result.version;
+    remains->second.bytes = std::min(remains->second.bytes, result.used);
+    if (remains->second.bytes == 0) remains_.erase(remains);
+  }
+  if (result.version == 0) inherit(result.newest.value_or(SpaceConfig()), context);
   advance(context);  // first, or borrowers could keep a change waiting for ever
   if (const auto space = spaces_.find(result.space); space != spaces_.end()) lend(space->second, context);
+}
+
+void SpaceDirectory::inherit(const SpaceConfig& config, const StepContext& context) {
+  is_inheriting_ = false;
+  spaces_.at(kDefaultSpace).record.overrides = config.overrides;
+  add_policy(config.policy);
+  for (const auto& [keeper, call] : std::exchange(unreminded_, {})) remind(keeper, call, context);
 }
 
 void SpaceDirectory::borrow(const Origin& from, const Borrow& borrow, const StepContext& context) {

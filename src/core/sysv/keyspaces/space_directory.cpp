@@ -58,19 +58,22 @@ SpaceDirectory::SpaceDirectory(const Birth& birth)
   spaces_[kDefaultSpace].record.name = kDefaultSpaceName;
   if (last_id_ == kDefaultSpace) return;
   sweeps_.add({last_id_, {kDefaultSpace + 1, last_id_}});
-  publish(spaces_.at(kDefaultSpace));
+  is_inheriting_ = true;
+  spaces_.at(kDefaultSpace).ledger.begin_count(0);
+  configs_.add({kDefaultSpace});
 }
 
-void SpaceDirectory::call(const Call& call, const StepContext& context) {
+void SpaceDirectory::call(Call call, const StepContext& context) {
   if (spaces_.empty()) return context.reply(call, -EINVAL);  // this is not kSpacesShard
-  if (!run(call, context)) waiting_.push_back(call);
+  call.arrived = last_version_;
+  if (!run(call, context)) waiting_.push_back(std::move(call));
   advance(context);
 }
 
 bool SpaceDirectory::run(const Call& call, const StepContext& context) {
   const auto& request = std::get<SpaceCall>(call.request);
   const Credentials& who = call.subject.credentials;
-  if (!freezers_.empty() && !passes_freeze(request)) return false;
+  if (is_inheriting_ || (!freezers_.empty() && !passes_freeze(request))) return false;
   if (!flaw_of(request.overrides).empty()) {
     context.reply(call, -EDOM);
   } else if (request.verb == Verb::Watch) {
@@ -92,6 +95,7 @@ bool SpaceDirectory::run(const Call& call, const StepContext& context) {
   } else if (request.verb == Verb::Commit || request.verb == Verb::Abort) {
     for (const Verb verb : {Verb::Restore, Verb::Commit}) cancel(call.from, verb, request.number, context);
     const size_t ended = end_restores(call.from, request.number, request.verb == Verb::Commit, context);
+    if (ended != 0 && who.uid == kRoot) add_policy(request.policy);
     context.reply(call, static_cast<int64_t>(ended));
   } else if (const int error = request_error(request, who)) {
     context.reply(call, -error);
@@ -126,6 +130,8 @@ bool SpaceDirectory::run_on(Space& space, const Call& call, const StepContext& c
     context.reply(call, -EINPROGRESS);
   } else if (request.verb == Verb::Restore && !space.uses.is_idle()) {
     context.reply(call, -EBUSY);
+  } else if (sets && !has_counted_remains(call, space.record.owner)) {
+    return false;
   } else if (request.verb == Verb::Restore && id != kDefaultSpace) {
     change_ = Change{call, id, space.record.overrides, false, Change::Stage::Probe};
     publish(space);
@@ -155,6 +161,7 @@ bool SpaceDirectory::create(const Call& call, const StepContext& context,
   const uint32_t creator = call.subject.credentials.uid;
   const uint32_t owner = request.verb == Verb::Enter ? creator : request.owner;
   const bool restores = request.verb == Verb::Restore;
+  if (!replaces && !has_counted_remains(call, owner)) return false;
   std::optional<Overrides> wanted =
       within_caps(call, owner, replaces ? &spaces_.at(*replaces) : nullptr, context);
   if (!wanted) return true;
@@ -198,11 +205,18 @@ void SpaceDirectory::change_policy(const Call& call, const StepContext& context)
   const auto& request = std::get<SpaceCall>(call.request);
   if (changes_policy(request)) {
     if (call.subject.credentials.uid != kRoot) return context.reply(call, -EPERM);
-    Overrides& part = request.verb == Verb::SetDefaults ? policy_.defaults : policy_.caps[request.owner];
-    part = changed(request.resets ? Overrides() : part, request.overrides);
-    std::erase_if(policy_.caps, [](const auto& caps) { return caps.second.empty(); });
+    const bool sets_defaults = request.verb == Verb::SetDefaults;
+    if (request.resets) (sets_defaults ? policy_.defaults : policy_.caps[request.owner]).clear();
+    add_policy(sets_defaults ? SitePolicy{request.overrides} : SitePolicy{.caps = {{request.owner, request.overrides}}});
   }
   context.reply(call, 0, encode(policy_));
+}
+
+void SpaceDirectory::add_policy(const SitePolicy& added) {
+  policy_.defaults = changed(policy_.defaults, added.defaults);
+  for (const auto& [user, caps] : added.caps) policy_.caps[user] = changed(policy_.caps[user], caps);
+  std::erase_if(policy_.caps, [](const auto& caps) { return caps.second.empty(); });
+  publish(spaces_.at(kDefaultSpace));
 }
 
 void SpaceDirectory::set_standing(const Origin& node, Standing standing, const StepContext& context) {
@@ -253,12 +267,14 @@ std::optional<SpaceRecord> SpaceDirectory::record_of(KeySpaceId id) const {
 
 void SpaceDirectory::on_swept(const Origin& keeper, const Swept& swept, const StepContext& context) {
   if (!sweeps_.finish(keeper, swept.space)) return;
+  if (const auto remains = remains_.find(swept.space); remains != remains_.end()) remains->second.is_swept = true;
   if (const auto remover = removers_.extract(swept.space))
     context.tell(remover.mapped().first, remover.mapped().second, Done{static_cast<int64_t>(swept.space)});
   advance(context);
 }
 
-Reminder SpaceDirectory::reminder() const {
+void SpaceDirectory::remind(const Origin& keeper, CallId call, const StepContext& context) {
+  if (is_inheriting_) return unreminded_.push_back({keeper, call});
   Reminder reminder;
   KeySpaceId first = kDefaultSpace + 1;
   for (const auto& [id, space] : spaces_) {
@@ -267,7 +283,7 @@ Reminder SpaceDirectory::reminder() const {
     if (space.ledger.version() != 0) reminder.configs.push_back(config_of(space));
   }
   if (first <= last_id_) reminder.removed.push_back({first, last_id_});
-  return reminder;
+  context.tell(keeper, call, std::move(reminder));
 }
 
 // The call is answered once the objects are gone.
@@ -279,6 +295,8 @@ void SpaceDirectory::remove_for(const Call& call, KeySpaceId id, const StepConte
 void SpaceDirectory::remove(KeySpaceId id, const StepContext& context) {
   Space space = std::move(spaces_.extract(id).mapped());
   space.ledger.refuse_all(context);
+  if (const uint32_t owner = space.record.owner; owner != kRoot && policy_.caps_of(owner).contains(kMemory))
+    remains_[id] = {owner, quota_of(space.record.overrides)};
   if (!space.record.overrides.empty() || space.replaces) watchers_.outdate();
   if (ids_.at(space.record.name) == id) ids_.erase(space.record.name);
   if (space.replaces) ids_[space.record.name] = *space.replaces;

@@ -27,7 +27,8 @@ struct SpaceChange {
   enum class Stage : uint8_t {
     Probe,     // the shards say whether a space that a restore would replace is empty
     Weigh,     // the nodes say whether the quota fits
-    Count,     // the shards take the settings, and say what is in use
+    Count,     // the shards take the quota on trial, and say what is in use
+    Spread,    // nothing can refuse it now, and the shards take the limits
     Announce,  // the nodes take them
   };
 
@@ -38,8 +39,20 @@ struct SpaceChange {
   Stage stage = Stage::Weigh;
   int32_t error = 0;
   uint64_t bytes = 0;  // that there is room for, or that are in use
+  std::vector<KeySpaceId> earlier_sweeps;
 
-  KS_FIELDS(call, space, wanted, is_new, stage, error, bytes)
+  KS_FIELDS(call, space, wanted, is_new, stage, error, bytes, earlier_sweeps)
+};
+
+// A removed space's attached segments stay, and count against its owner's cap.
+struct SpaceRemains {
+  uint32_t owner = 0;
+  uint64_t bytes = 0;
+  bool is_swept = false;
+  uint64_t asked = 0;  // the versions of the last counts to begin and to end
+  uint64_t counted = 0;
+
+  KS_FIELDS(owner, bytes, is_swept, asked, counted)
 };
 
 // The names of the key spaces, who may enter each, and their settings. It lives in kSpacesShard, and a
@@ -50,17 +63,18 @@ struct SpaceChange {
 // beginning and the end of a restore.
 class SpaceDirectory {
  public:
-  // One that follows a lost directory removes that one's spaces, which nobody could name any more.
+  // One that follows a lost directory removes that one's spaces, which nobody could name any more. It
+  // answers nothing until it has the default space's settings and root's policy from the other shards.
   explicit SpaceDirectory(const Birth& birth);
 
-  void call(const Call& call, const StepContext& context);
+  void call(Call call, const StepContext& context);
   void on_swept(const Origin& keeper, const Swept& swept, const StepContext& context);
   void on_configured(const Origin& keeper, const Configured& result, const StepContext& context);
   void borrow(const Origin& from, const Borrow& borrow, const StepContext& context);
   void on_delivered(const Origin& from, const Delivered& delivered, const StepContext& context);
   void set_standing(const Origin& node, Standing standing, const StepContext& context);
 
-  Reminder reminder() const;
+  void remind(const Origin& keeper, CallId call, const StepContext& context);
   std::optional<SpaceRecord> record_of(KeySpaceId id) const;
 
   void assign_jobs(const StepContext& context) {
@@ -69,7 +83,7 @@ class SpaceDirectory {
   }
 
   KS_FIELDS(last_id_, ids_, spaces_, made_by_, made_by_users_, sweeps_, removers_, policy_, watchers_,
-            last_version_, configs_, change_, waiting_, freezers_)
+            last_version_, configs_, change_, waiting_, freezers_, remains_, is_inheriting_, unreminded_)
 
  private:
   using Restore = SpaceRestore;
@@ -87,7 +101,7 @@ class SpaceDirectory {
     KS_FIELDS(record, uses, ledger, restore, committed, replaces)
   };
 
-  // In space_directory.cpp. False if the call must wait for the running change, or for a thaw.
+  // In space_directory.cpp. False if the call must wait for a change, a count or a thaw.
   bool run(const Call& call, const StepContext& context);
   bool run_on(Space& space, const Call& call, const StepContext& context);
   bool create(const Call& call, const StepContext& context, std::optional<KeySpaceId> replaces = {});
@@ -99,9 +113,12 @@ class SpaceDirectory {
   void remove_for(const Call& call, KeySpaceId id, const StepContext& context);
   void remove(KeySpaceId id, const StepContext& context);
   void change_policy(const Call& call, const StepContext& context);
+  void add_policy(const SitePolicy& added);
   Bytes list(const Credentials& who) const;
 
   // In space_changes.cpp.
+  bool has_counted_remains(const Call& call, uint32_t owner);
+  void inherit(const SpaceConfig& config, const StepContext& context);
   std::optional<Overrides> within_caps(const Call& call, uint32_t owner, const Space* space,
                                        const StepContext& context) const;
   void begin_change(const Call& call, Space& space, Overrides wanted, bool is_new);
@@ -130,6 +147,9 @@ class SpaceDirectory {
   std::optional<Change> change_;
   std::deque<Call> waiting_;
   absl::btree_set<std::pair<Origin, uint64_t>> freezers_;  // saving shutdowns
+  std::map<KeySpaceId, SpaceRemains> remains_;
+  bool is_inheriting_ = false;
+  std::vector<std::pair<Origin, CallId>> unreminded_;
 };
 
 }  // namespace keyspan::sysv

@@ -1,5 +1,6 @@
 #include "sysv/keyspaces/space_errands.h"
 
+#include "base/codec.h"
 #include "sysv/address.h"
 
 namespace keyspan::sysv {
@@ -8,8 +9,13 @@ void spread_config(const SpaceConfig& config, ShardPort& port, Gatherer& gathere
   gatherer.gather(id, Configure{id, config}, gatherer.all_shards(),
                   [&port, config](const std::vector<Notice::Body>& answers) {
                     Configured result{config.space, config.version};
-                    for (const Notice::Body& answer : answers)
-                      result.used = std::min(result.used + std::get<Done>(answer).value, kLargestQuota + 1);
+                    for (const Notice::Body& answer : answers) {
+                      const auto part = decode<Configured>(std::get<Done>(answer).data).value_or(Configured());
+                      result.used = std::min(result.used + part.used, kLargestQuota + 1);
+                      result.least = std::min(result.least + part.least, kLargestQuota + 1);
+                      if (part.newest && (!result.newest || part.newest->version > result.newest->version))
+                        result.newest = part.newest;
+                    }
                     port.submit(kSpacesShard, encode_command(result));
                   });
 }

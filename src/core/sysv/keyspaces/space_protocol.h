@@ -10,16 +10,18 @@ namespace keyspan::sysv {
 // Configure, and then say Configured.
 struct SpaceConfig {
   KeySpaceId space = 0;
-  uint64_t version = 0;  // from one counter for all spaces
+  uint64_t version = 0;  // from one counter for all spaces. With 0 it changes nothing, and only asks
   Overrides overrides;
   uint64_t restore = 0;    // the number of the restore that is under way, or 0
   uint64_t committed = 0;  // of the last one that succeeded
+  SitePolicy policy;       // with the default space's, so that it outlives the directory
 
   uint64_t id() const { return version; }
-  KS_FIELDS(space, version, overrides, restore, committed)
+  KS_FIELDS(space, version, overrides, restore, committed, policy)
 };
 
-// Also takes back the shard's unused part of the space's quota. Answered with Done: the bytes in use.
+// Also takes back the shard's unused part of the space's quota. Answered with Done, whose data is the
+// shard's own Configured.
 struct Configure {
   CallId call = 0;
   SpaceConfig config;
@@ -30,9 +32,11 @@ struct Configure {
 struct Configured {
   KeySpaceId space = 0;
   uint64_t version = 0;
-  uint64_t used = 0;  // in all shards
+  uint64_t used = 0;   // by each shard at its own moment, so what has moved may count twice
+  uint64_t least = 0;  // that each has used since its last config. So much was in use as this one set out
+  std::optional<SpaceConfig> newest;  // that any has, if this one only asks
 
-  KS_FIELDS(space, version, used)
+  KS_FIELDS(space, version, used, least, newest)
 };
 
 // To kSpacesShard, for a home that needs more of a space's quota. Answered with a MemoryLoan.

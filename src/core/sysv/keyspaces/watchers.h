@@ -30,10 +30,9 @@ class Watchers {
     }
   }
 
-  // Nobody waits for a suspected node.
-  bool have_all_heard(const StepContext& context) const {
+  bool have_all_heard(const absl::btree_set<Origin>& excused) const {
     return std::ranges::all_of(watchers_, [&](const auto& each) {
-      return each.second.heard == version_ || context.suspects.contains(each.first);
+      return each.second.heard == version_ || excused.contains(each.first);
     });
   }
 

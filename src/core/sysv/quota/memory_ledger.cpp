@@ -24,8 +24,8 @@ bool MemoryLedger::serve(uint64_t quota, const StepContext& context) {
       bound_ += loan.bytes;
       under_way_.emplace(next->from, next->call);
     } else if (quota != 0) {
-      if (!next->is_covered) break;
-      loan.refused = counted_ + next->bytes > quota;
+      loan.refused = surely_used_ + next->bytes > quota;
+      if (!next->is_covered || (!loan.refused && counted_ + next->bytes > quota)) break;
     }
     context.tell(next->from, next->call, loan);
   }
@@ -41,7 +41,7 @@ void MemoryLedger::refuse_all(const StepContext& context) {
 
 void MemoryLedger::begin_count(uint64_t version) {
   version_ = version;
-  counting_ = true;
+  overlaps_ = std::exchange(counting_, true);
   for (Applicant& applicant : line_) applicant.is_covered = true;
 }
 
@@ -49,6 +49,7 @@ void MemoryLedger::end_count(const Configured& result) {
   if (result.version != version_) return;
   counting_ = false;
   bound_ = counted_ = result.used;
+  surely_used_ = overlaps_ ? 0 : result.least;
 }
 
 }  // namespace keyspan::sysv

@@ -8,7 +8,7 @@ namespace keyspan::sysv {
 //
 // Nobody reports what is freed, so it knows only an upper bound. When a request does not fit under that, the
 // space is counted: every shard gives back what it does not use. Only a count can refuse a request, and only
-// one that came before it.
+// one that came before it. A count is no one instant, so it refuses only by what was surely in use as it began.
 class MemoryLedger {
  public:
   void borrow(const Origin& from, const Borrow& borrow) {
@@ -27,8 +27,9 @@ class MemoryLedger {
   bool is_counting() const { return counting_; }
   uint64_t version() const { return version_; }
   uint64_t counted() const { return counted_; }
+  uint64_t surely_used() const { return surely_used_; }
 
-  KS_FIELDS(version_, counting_, counted_, bound_, line_, under_way_)
+  KS_FIELDS(version_, counting_, overlaps_, counted_, surely_used_, bound_, line_, under_way_)
 
  private:
   struct Applicant {
@@ -42,7 +43,9 @@ class MemoryLedger {
 
   uint64_t version_ = 0;
   bool counting_ = false;
+  bool overlaps_ = false;  // the count began before the last had reached every shard
   uint64_t counted_ = 0;
+  uint64_t surely_used_ = 0;
   uint64_t bound_ = 0;
   std::vector<Applicant> line_;
   // Loans that a count would void. It waits for them, or two borrowers could foil each other for ever.

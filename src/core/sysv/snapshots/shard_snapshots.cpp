@@ -363,6 +363,11 @@ bool ShardSnapshots::configure(const SpaceConfig& config, const StepContext& con
       if (saved.first == Kind::Queue) contents_.queues.discard(id, context);
       if (saved.first == Kind::Segment) contents_.segments.discard(id, context);
     }
+  } else if (ends && config.space == kDefaultSpace) {
+    contents_.memos.restore(restore->second.memos);
+    contents_.sets.skip_early_ids(context);
+    contents_.queues.skip_early_ids(context);
+    contents_.segments.skip_early_ids(context);
   }
   if (ends) restores_.erase(restore);
   if (config.restore != 0) restores_[config.space].number = config.restore;
@@ -424,7 +429,8 @@ Done ShardSnapshots::adopt(const Adopt& order, const StepContext& context) {
           },
           [&](const snapshot::Memo& memo) {
             const Memo proposal{memo.name, memo.value, memo.author, memo.expendable ? 1U : 0U};
-            return Done{std::min<int64_t>(contents_.memos.resolve(order.space, proposal), 0)};
+            Memos& memos = order.space == kDefaultSpace ? restore->second.memos : contents_.memos;
+            return Done{std::min<int64_t>(memos.resolve(order.space, proposal), 0)};
           },
           [&](const snapshot::File& file) {
             contents_.file_keys.restore(file);

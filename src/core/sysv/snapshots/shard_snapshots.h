@@ -87,8 +87,9 @@ class ShardSnapshots {
   struct Restore {
     uint64_t number = 0;
     std::map<std::pair<Kind, int32_t>, int32_t> ids;  // of the objects so far, by those in the snapshot
+    Memos memos;  // the default space's wait here for the commit, since that space outlives an abort
 
-    KS_FIELDS(number, ids)
+    KS_FIELDS(number, ids, memos)
   };
 
   bool must_wait(const Call& call) const;

@@ -86,6 +86,7 @@ ShardId Vetting::admit_object(Kind kind, const snapshot::Identity& identity, uin
   require_possible((identity.mode & ~modes) == 0, "an impossible mode");
   const Get get{kind, identity.key, size};
   require_possible(creation_error(get, who_, Limits()) == 0, "an impossible size");
+  spend(quota_cost(kind, size));
   if (is_root()) return home;
 
   require_allowed(identity.cuid == who_.uid && in_group(who_, identity.cgid),
@@ -94,7 +95,6 @@ ShardId Vetting::admit_object(Kind kind, const snapshot::Identity& identity, uin
   require_allowed(argument_error(get, limits_) == 0 && creation_error(get, who_, limits_) == 0 &&
                       usage_[kind].fits(limit_of(kind, limits_)),
                   "objects that are over the space's limits");
-  spend(quota_cost(kind, size));
   return home;
 }
 
@@ -104,18 +104,20 @@ ShardId Vetting::admit_messages(const snapshot::Messages& batch) {
   const uint64_t largest = std::ranges::find(kLimitNames, "msgmax", &LimitName::name)->most;
   for (const auto& [type, text] : batch.messages) {
     require_possible(type > 0 && text.size() <= largest, "an impossible message");
+    // Senders that were asleep may have taken a space over the quota that it was saved with.
+    if (!is_root() || has_new_quota_) spend(text.size() + kBytesPerMessage);
     if (is_root()) continue;
     queued->second = queued->second + Usage{1, text.size()};
     require_allowed(text.size() <= limits_.msgmax && queued->second.fits({limits_.msgmnb, limits_.msgmnb}),
                     "messages that are over the space's limits");
-    spend(text.size() + kBytesPerMessage);
   }
   return shard_of_id(settings_, batch.queue);
 }
 
 void Vetting::spend(uint64_t bytes) {
   spent_ += bytes;
-  require_allowed(quota_ == 0 || spent_ <= quota_, "objects that are over the space's quota");
+  if (quota_ != 0 && spent_ > quota_)
+    throw std::runtime_error("the objects are over the space's quota: give it a larger one with --memory");
 }
 
 }  // namespace keyspan::sysv

@@ -10,12 +10,12 @@ namespace keyspan::sysv {
 // only what calls could have made: for an ordinary user, that user's own calls within the space's limits.
 class Vetting {
  public:
-  Vetting(const Settings& settings, Credentials who, KeySpaceId space, const Overrides& overrides)
+  Vetting(const Settings& settings, Credentials who, KeySpaceId space, const Overrides& overrides, bool has_new_quota = false)
       : settings_(settings),
         who_(std::move(who)),
         space_(space),
         limits_(limits_with(overrides, settings.limits)),
-        quota_(quota_of(overrides)) {}
+        quota_(quota_of(overrides)), has_new_quota_(has_new_quota) {}
 
   // These throw std::runtime_error with the reason for a refusal. The first gives the record's object shard.
   ShardId admit(const snapshot::Record& record);
@@ -32,6 +32,7 @@ class Vetting {
   KeySpaceId space_;
   Limits limits_;
   uint64_t quota_;
+  bool has_new_quota_;
   uint64_t spent_ = 0;
   std::map<Kind, Usage> usage_;
   std::map<int32_t, Usage> queued_;  // messages and bytes, by queue
