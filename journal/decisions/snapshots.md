@@ -79,6 +79,6 @@ With the page shards' hold taken out, that scenario failed 11 of 20 seeds. With 
 - A restore reads through one node. Nodes could read their parts as they write them.
 - The pause includes saving what the job wrote since round 1, so it grows with a lazy job's rate of writing.
 - A page's lost state is not saved, so one lost page fails the snapshot.
-- Root's defaults and caps are put back just after the commit, not in it. The records for `ftok` stay after an abort.
+- The records of shared files and devices stay after an abort.
 - A killed command leaves its parts in the folder until the next snapshot there begins.
 - [A later check](../bugs/snapshots-at-a-busy-site.md) left more open.

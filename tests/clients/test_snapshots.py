@@ -329,6 +329,18 @@ def test_a_new_cluster_keeps_the_saved_keys_and_avoids_the_old_pids_and_ids(tmp_
         assert (taken, key(new, 5), new.perl(None, 0, brief) == old_id) == ([""] * 3, old_key, False)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: stored-pid-comes-back")
+def test_a_pid_that_only_a_segment_names_does_not_come_back(tmp_path):
+    for old in open_site(3):
+        old.perl(None, 0, "shmget(1, 8, 01600)")
+        owner = int(old.perl(None, 1, "shmwrite(shmget(1, 0, 0), $$, 0, 8); print $$"))
+        old.perl(None, 0, "shmread(shmget(1, 0, 0), $got, 0, 8)")
+        old.space("snapshot", "default", tmp_path)
+    for new in open_site(3):
+        new.space("restore", tmp_path)
+        assert all(abs(int(new.perl(None, node, "print $$")) - owner) > 100 for node in range(3))
+
+
 def test_a_failed_restore_leaves_an_empty_space_as_it_was(site, name, folder):
     site.perl(name, 0, MAKE)
     site.space("snapshot", name, folder)
