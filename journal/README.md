@@ -642,3 +642,18 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [Two snapshots in a folder without locks left none](bugs/snapshot-without-locks.md)
 - [A node wrote where the asker could not](bugs/snapshot-writer-leaves-sandbox.md)
 - [`snapshot --unlocked` hid a sleeper](bugs/unlocked-hides-sleeper.md)
+- [A count refused calls within the quota](bugs/false-quota-enomem.md)
+- [A full run folder showed limits of 0](bugs/full-run-folder-shows-no-limits.md)
+- [Losing shard 0 reset the limits and caps](bugs/lost-directory-resets-settings.md)
+- [A moved shard held a snapshot's copy twice](bugs/moved-copy-takes-quota.md)
+- [A repacked extent left a snapshot's copy uncharged](bugs/packed-copy-takes-quota.md)
+- [A refused change of settings bound running programs](bugs/refused-limit-applies.md)
+- [A removed space's segments escaped the cap](bugs/removed-space-escapes-cap.md)
+- [A requeued Slurm job was refused by its dead run's quota](bugs/rerun-refused-by-own-quota.md)
+- [A look before a restore changed an ftok key](bugs/restore-keeps-new-ftok-key.md)
+- [Root could restore a space into too small a quota](bugs/restore-over-quota.md)
+- [A restore never began beside jobs at their quotas](bugs/restore-starves.md)
+- [A removed id came straight back after a restore](bugs/restored-id-comes-back.md)
+- [Dead processes' pids came straight back after a restore](bugs/restored-pids-come-back.md)
+- [A snapshot waited for a node that had rejoined](bugs/snapshot-misses-rejoin.md)
+- [A suspected node kept an old limit](bugs/suspect-keeps-old-limit.md)

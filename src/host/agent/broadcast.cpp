@@ -59,7 +59,8 @@ void Broadcast::on_map_changed() {
   for (auto& [number, round] : open_) {
     absl::erase_if(round.awaited, [&](const auto& asked) {
       const Member* member = node_.map().find(asked.first);
-      return member == nullptr || member->incarnation == kNoIncarnation || member->incarnation != asked.second;
+      return member == nullptr || member->incarnation == kNoIncarnation ||
+             member->incarnation != asked.second;
     });
     if (round.awaited.empty()) round.deadline = clock_.now();
   }

@@ -12,7 +12,8 @@ namespace keyspan::agent {
 class NamedPids {
  public:
   explicit NamedPids(const ClusterMap& map) {
-    for (const auto& [node, member] : map.members) halves_[member.pids.first + member.pids.count / 2].first = member.pids.first;
+    for (const auto& [node, member] : map.members)
+      halves_[member.pids.first + member.pids.count / 2].first = member.pids.first;
   }
 
   void add(const snapshot::Record& record) {

@@ -39,7 +39,8 @@ void Restoration::add(const admin::Restore& request, const Reply& reply) {
   };
   if (!error_.empty() || is_over_) return done("the restore is over");
   try {
-    if (const auto* space = std::get_if<snapshot::Space>(&request.record)) return begin_space(*space, request.has_new_quota, done);
+    if (const auto* space = std::get_if<snapshot::Space>(&request.record))
+      return begin_space(*space, request.has_new_quota, done);
     if (const auto* policy = std::get_if<snapshot::Policy>(&request.record)) return add_policy(*policy, done);
     if (const auto* pages = std::get_if<snapshot::Pages>(&request.record)) return add_pages(*pages, done);
     add_to_table(request, done);
@@ -64,7 +65,8 @@ void Restoration::begin_space(const snapshot::Space& space, bool has_new_quota, 
     if (result.value < 0) return done(explain(call, result));
     ++spaces_begun_;
     space_ = result.value;
-    vetting_.emplace(node_.map().settings, who_, space_, decode<sysv::Overrides>(result.data).value(), has_new_quota);
+    vetting_.emplace(node_.map().settings, who_, space_, decode<sysv::Overrides>(result.data).value(),
+                     has_new_quota);
     done({});
   });
 }
@@ -116,8 +118,8 @@ void Restoration::commit(const Reply& reply) {
   if (!error_.empty()) return reply({error_});
   if (unanswered_ != 0 || std::exchange(is_over_, true))
     return reply({"the restore cannot be committed now"});
-  broadcast_.ask({{"command", "pass-pids"}, {"user", who_.uid}, {"pids", pids_.highest()}}, node_.map().settings.lease,
-                 [self = shared_from_this(), reply](const Broadcast::Json&) {
+  broadcast_.ask({{"command", "pass-pids"}, {"user", who_.uid}, {"pids", pids_.highest()}},
+                 node_.map().settings.lease, [self = shared_from_this(), reply](const Broadcast::Json&) {
                    if (!self->serving_.expired()) self->commit_spaces(reply);
                  });
 }

@@ -15,9 +15,14 @@ class Restoration : public std::enable_shared_from_this<Restoration> {
   using Reply = std::function<void(const admin::SnapshotReply&)>;
 
   // Once `serving` has expired, the end of the incarnation undoes it.
-  Restoration(node::Node& node, KeySpaces& spaces, Broadcast& broadcast, sysv::Credentials who, uint64_t number,
-              std::weak_ptr<const void> serving)
-      : node_(node), spaces_(spaces), broadcast_(broadcast), who_(std::move(who)), number_(number), serving_(std::move(serving)) {}
+  Restoration(node::Node& node, KeySpaces& spaces, Broadcast& broadcast, sysv::Credentials who,
+              uint64_t number, std::weak_ptr<const void> serving)
+      : node_(node),
+        spaces_(spaces),
+        broadcast_(broadcast),
+        who_(std::move(who)),
+        number_(number),
+        serving_(std::move(serving)) {}
   ~Restoration();
 
   // After any error, both fail.

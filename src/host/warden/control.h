@@ -48,8 +48,8 @@ struct Control {
   std::atomic<bool> ending = false;  // init is to kill the programs, or is doing so
   std::atomic<bool> killed = false;  // it has done so
   std::atomic<Time> lease_end;
-  std::atomic<Time> fence_at = kNever;  // when init will kill the programs
-  std::atomic<uint32_t> runs = 0;       // how many `keyspan run` commands are inside
+  std::atomic<Time> fence_at = kNever;     // when init will kill the programs
+  std::atomic<uint32_t> runs = 0;          // how many `keyspan run` commands are inside
   std::atomic<uint32_t> restored_pid = 0;  // see Warden::pass_pids
   std::atomic<uint32_t> strays_killed = 0;
   std::atomic<uint32_t> thaws = 0;  // shows a freeze that began and ended between two of the agent's looks

@@ -87,8 +87,8 @@ class Warden {
   void refuse_new_programs(const std::string& why);
   void accept_new_programs();
 
-  // Restored objects name dead processes up to `last`, which is in the lower half of the range. If the node has
-  // yet to use that pid, its next process gets a later one.
+  // Restored objects name dead processes up to `last`, which is in the lower half of the range. If the node
+  // has yet to use that pid, its next process gets a later one.
   void pass_pids(uint32_t last) const;
 
   // Whether any program is running, or any `keyspan run` still waits for its end to be committed.

@@ -42,9 +42,9 @@ class Directory final : public Machine {
 
   void encode_state(Encoder& out) const override { out(state_, snapshots_); }
   void decode_state(Decoder& in) override {
- in(state_, snapshots_);
- snapshots_.share_again(state_.extents);
-}
+    in(state_, snapshots_);
+    snapshots_.share_again(state_.extents);
+  }
 
  private:
   using Extents = std::map<ExtentId, ExtentRecord>;

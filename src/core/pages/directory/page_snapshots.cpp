@@ -108,7 +108,8 @@ bool PageSnapshots::charge(Snapshot& snapshot, const Extents& extents, Step& ste
   int64_t bytes = 0;
   for (Piece& piece : snapshot.pieces) {
     const auto record = extents.find(piece.copy.extent);
-    piece.is_shared &= record != extents.end() && record->second.open_grants().empty() && record->second.rewrites() == piece.rewrites;
+    piece.is_shared &= record != extents.end() && record->second.open_grants().empty() &&
+                       record->second.rewrites() == piece.rewrites;
     if (!piece.is_shared) bytes += std::ssize(piece.copy.data.bytes);
   }
   if (bytes > snapshot.charged && !step.admits(kSnapshots)) return false;

@@ -14,7 +14,8 @@ TEST(PageCopies, AreChargedForOnceTheirRecordHasOtherStorage) {
   for (const Order step : {Order::Hold, Order::Take}) {
     const SnapshotOrder order{.step = step, .id = 1, .segments = cluster.segments};
     cluster.await([&](const auto& done) {
-      cluster.nodes[1].cache.order({{shard_of(cluster.settings, ExtentId{segment, 0}), order}}, [done](const Report&) { done(); });
+      cluster.nodes[1].cache.order({{shard_of(cluster.settings, ExtentId{segment, 0}), order}},
+                                   [done](const Report&) { done(); });
     });
   }
   cluster.zero(0, segment, {1, kExtentPages - 1});
@@ -27,10 +28,15 @@ struct Asker : Step {
 
   // Where the answer has its pages.
   const void* ask(Machine& shard, Order step, SnapshotId id) {
-    const SnapshotOrder order{.step = step, .id = id, .segments = {{1, kExtentPages * kPageSize}},
-                              .copy = {{1, 0}, {PageSet::all(), Bytes(std::string(kExtentPages * kPageSize, 'x'))}}};
+    const SnapshotOrder order{
+        .step = step,
+        .id = id,
+        .segments = {{1, kExtentPages * kPageSize}},
+        .copy = {{1, 0}, {PageSet::all(), Bytes(std::string(kExtentPages * kPageSize, 'x'))}}};
     shard.apply({1, 1}, encode_command(order), *this);
-    return std::ranges::max(std::vector(answer.chunk_begin(), answer.chunk_end()), {}, &absl::string_view::size).data();
+    return std::ranges::max(std::vector(answer.chunk_begin(), answer.chunk_end()), {},
+                            &absl::string_view::size)
+        .data();
   }
 
   Bytes answer;

@@ -35,9 +35,11 @@ void Memos::save_to(std::vector<snapshot::Record>& records, KeySpaceId space) co
 }
 
 void Memos::restore(const Memos& saved) {
-  for (Entries* entries : {&recent_, &older_}) entries->erase(entries->begin(), entries->upper_bound({kDefaultSpace, UINT64_MAX}));
+  for (Entries* entries : {&recent_, &older_})
+    entries->erase(entries->begin(), entries->upper_bound({kDefaultSpace, UINT64_MAX}));
   for (const auto& [name, entry] : saved.lasting_) lasting_[name] = entry;
-  for (const Entries* entries : {&saved.recent_, &saved.older_}) recent_.insert(entries->begin(), entries->end());
+  for (const Entries* entries : {&saved.recent_, &saved.older_})
+    recent_.insert(entries->begin(), entries->end());
 }
 
 void Memos::forget(const SpaceRange& spaces) {

@@ -266,8 +266,7 @@ class ObjectTable {
               return std::pair(&object.header, object.size());
             },
             [this, &context](Header header, const Call& call) {
-              const std::optional<int32_t> id =
-                  slots_.take(header.space, chance(context));
+              const std::optional<int32_t> id = slots_.take(header.space, chance(context));
               if (!id) return -ENOSPC;
               header.id = *id;
               Entry& entry = entries_[header.id];

@@ -63,7 +63,8 @@ bool Slots::claim(int32_t id, KeySpaceId space, absl::FunctionRef<void(int32_t o
     return (step + kSeriesLength - start % kSeriesLength) % kSeriesLength;
   };
   const uint64_t ahead = distance_from(offset_ + shift_of(space) + series.used);
-  series.used += ahead < kSeriesLength / 2 ? ahead + kSeriesLength / 64 : 1;  // at least past the id that equals this slot
+  series.used += ahead < kSeriesLength / 2 ? ahead + kSeriesLength / 64
+                                           : 1;  // at least past the id that equals this slot
   return true;
 }
 

@@ -128,7 +128,8 @@ class Table final : public Machine {
     if (call.expiry)  // so that no time overflows
       call.expiry->life = std::clamp(call.expiry->life, Duration(), Duration::max() / 4);
     if (call.interrupted == kAbandoned) return context.reply(call, -kNeverSlept);
-    if (!reminders_.empty() && std::holds_alternative<Get>(call.request)) return unsure_.push_back(std::move(call));
+    if (!reminders_.empty() && std::holds_alternative<Get>(call.request))
+      return unsure_.push_back(std::move(call));
     if (const int error = argument_error(call.request, limits_for(call))) return context.reply(call, -error);
     if (std::holds_alternative<SpaceCall>(call.request)) return spaces_.call(std::move(call), context);
     if (const auto* mounted = std::get_if<FileSystem>(&call.request))

@@ -16,7 +16,8 @@ bool ShardSpaces::configure(const SpaceConfig& config) {
   Config& own = configs_[config.space];
   if (config.version <= own.given.version) return false;
   const uint64_t bytes = used(config.space);
-  own = {config, limits_with(config.overrides, usual_), quota_of(config.overrides) != 0, bytes, bytes, own.least};
+  own = {config,   limits_with(config.overrides, usual_), quota_of(config.overrides) != 0, bytes, bytes,
+         own.least};
   return true;
 }
 

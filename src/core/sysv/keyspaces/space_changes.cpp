@@ -13,7 +13,8 @@ bool SpaceDirectory::has_counted_remains(const Call& call, uint32_t owner) {
   for (auto& [id, remains] : remains_) {
     if (remains.owner != owner || remains.counted > call.arrived) continue;
     has_all = false;
-    if (remains.is_swept && remains.asked == remains.counted) configs_.add({id, remains.asked = ++last_version_});
+    if (remains.is_swept && remains.asked == remains.counted)
+      configs_.add({id, remains.asked = ++last_version_});
   }
   return has_all;
 }
@@ -92,8 +93,9 @@ bool SpaceDirectory::advance_change(const StepContext& context) {
     return true;
   }
   Space& space = found->second;
-  if (space.ledger.is_counting() && (change.stage == Stage::Probe || change.stage == Stage::Count || change.stage == Stage::Spread ||
-                                     (change.stage == Stage::Announce && change.error != 0)))
+  if (space.ledger.is_counting() &&
+      (change.stage == Stage::Probe || change.stage == Stage::Count || change.stage == Stage::Spread ||
+       (change.stage == Stage::Announce && change.error != 0)))
     return false;
   const uint64_t quota = quota_of(change.wanted);
   const uint64_t old_quota = quota_of(space.record.overrides);
@@ -101,7 +103,8 @@ bool SpaceDirectory::advance_change(const StepContext& context) {
 
   if (change.stage == Stage::Announce) {
     // A node's programs check some limits themselves, so even a suspect must hear, or be expelled.
-    if (!watchers_.have_all_heard(change.error == 0 ? absl::btree_set<Origin>() : context.suspects)) return false;
+    if (!watchers_.have_all_heard(change.error == 0 ? absl::btree_set<Origin>() : context.suspects))
+      return false;
     end_change(context);
   } else if (change.stage == Stage::Probe && space.ledger.counted() == 0 && change.call.from != Origin()) {
     const Change probe = *std::exchange(change_, std::nullopt);
@@ -111,9 +114,14 @@ bool SpaceDirectory::advance_change(const StepContext& context) {
     publish(space);
   } else if (change.stage == Stage::Weigh) {
     // A restore needs ids that an earlier removal or restore may still hold.
-    const auto is_earlier_config = [&](uint64_t version) { return restores && version < space.restore->number; };
-    const auto is_earlier_sweep = [&](KeySpaceId id) { return std::ranges::count(change.earlier_sweeps, id) != 0; };
-    if (!watchers_.have_all_heard(context.suspects) || std::ranges::any_of(configs_.ids(), is_earlier_config) ||
+    const auto is_earlier_config = [&](uint64_t version) {
+      return restores && version < space.restore->number;
+    };
+    const auto is_earlier_sweep = [&](KeySpaceId id) {
+      return std::ranges::count(change.earlier_sweeps, id) != 0;
+    };
+    if (!watchers_.have_all_heard(context.suspects) ||
+        std::ranges::any_of(configs_.ids(), is_earlier_config) ||
         std::ranges::any_of(sweeps_.ids(), is_earlier_sweep))
       return false;
     change.stage = Stage::Count;
@@ -175,8 +183,12 @@ SpaceConfig SpaceDirectory::config_of(const Space& space) const {
   const bool is_on_trial =
       change_ && change_->space == space.record.id && change_->stage == Change::Stage::Count;
   const Overrides& own = space.record.overrides;
-  return {space.record.id, space.ledger.version(), is_on_trial ? changed(own, {{kMemory, quota_of(change_->wanted)}}) : own,
-          space.restore ? space.restore->number : 0, space.committed, space.record.id == kDefaultSpace ? policy_ : SitePolicy()};
+  return {space.record.id,
+          space.ledger.version(),
+          is_on_trial ? changed(own, {{kMemory, quota_of(change_->wanted)}}) : own,
+          space.restore ? space.restore->number : 0,
+          space.committed,
+          space.record.id == kDefaultSpace ? policy_ : SitePolicy()};
 }
 
 void SpaceDirectory::publish(Space& space) {
@@ -189,7 +201,8 @@ void SpaceDirectory::on_configured(const Origin& keeper, const Configured& resul
   if (!configs_.finish(keeper, result.version)) return;
   if (const auto space = spaces_.find(result.space); space != spaces_.end())
     space->second.ledger.end_count(result);
-  if (const auto remains = remains_.find(result.space); remains != remains_.end() && result.version == remains->second.asked) {
+  if (const auto remains = remains_.find(result.space);
+      remains != remains_.end() && result.version == remains->second.asked) {
     remains->second.counted = result.version;
     remains->second.bytes = std::min(remains->second.bytes, result.used);
     if (remains->second.bytes == 0) remains_.erase(remains);

@@ -207,7 +207,8 @@ void SpaceDirectory::change_policy(const Call& call, const StepContext& context)
     if (call.subject.credentials.uid != kRoot) return context.reply(call, -EPERM);
     const bool sets_defaults = request.verb == Verb::SetDefaults;
     if (request.resets) (sets_defaults ? policy_.defaults : policy_.caps[request.owner]).clear();
-    add_policy(sets_defaults ? SitePolicy{request.overrides} : SitePolicy{.caps = {{request.owner, request.overrides}}});
+    add_policy(sets_defaults ? SitePolicy{request.overrides}
+                             : SitePolicy{.caps = {{request.owner, request.overrides}}});
   }
   context.reply(call, 0, encode(policy_));
 }
@@ -267,7 +268,8 @@ std::optional<SpaceRecord> SpaceDirectory::record_of(KeySpaceId id) const {
 
 void SpaceDirectory::on_swept(const Origin& keeper, const Swept& swept, const StepContext& context) {
   if (!sweeps_.finish(keeper, swept.space)) return;
-  if (const auto remains = remains_.find(swept.space); remains != remains_.end()) remains->second.is_swept = true;
+  if (const auto remains = remains_.find(swept.space); remains != remains_.end())
+    remains->second.is_swept = true;
   if (const auto remover = removers_.extract(swept.space))
     context.tell(remover.mapped().first, remover.mapped().second, Done{static_cast<int64_t>(swept.space)});
   advance(context);

@@ -10,7 +10,8 @@ void spread_config(const SpaceConfig& config, ShardPort& port, Gatherer& gathere
                   [&port, config](const std::vector<Notice::Body>& answers) {
                     Configured result{config.space, config.version};
                     for (const Notice::Body& answer : answers) {
-                      const auto part = decode<Configured>(std::get<Done>(answer).data).value_or(Configured());
+                      const auto part =
+                          decode<Configured>(std::get<Done>(answer).data).value_or(Configured());
                       result.used = std::min(result.used + part.used, kLargestQuota + 1);
                       result.least = std::min(result.least + part.least, kLargestQuota + 1);
                       if (part.newest && (!result.newest || part.newest->version > result.newest->version))

@@ -263,7 +263,8 @@ TEST_F(SpaceSettings, ARefusedChangeBindsNoCall) {
     EXPECT_EQ(value, -ENOENT);
     return Get{Kind::Set, 1, 2};
   });
-  EXPECT_EQ(ask_beside_loops({.verb = Verb::Set, .name = "job", .overrides = {{kMemory, 1}, {"semmsl", 1}}}), -EDQUOT);
+  EXPECT_EQ(ask_beside_loops({.verb = Verb::Set, .name = "job", .overrides = {{kMemory, 1}, {"semmsl", 1}}}),
+            -EDQUOT);
 }
 
 TEST_F(SpaceSettings, AChangeWaitsUntilASuspectHasHeardOrIsExpelled) {

@@ -8,7 +8,8 @@ namespace keyspan::sysv {
 //
 // Nobody reports what is freed, so it knows only an upper bound. When a request does not fit under that, the
 // space is counted: every shard gives back what it does not use. Only a count can refuse a request, and only
-// one that came before it. A count is no one instant, so it refuses only by what was surely in use as it began.
+// one that came before it. A count is no one instant, so it refuses only by what was surely in use as it
+// began.
 class MemoryLedger {
  public:
   void borrow(const Origin& from, const Borrow& borrow) {

@@ -10,12 +10,14 @@ namespace keyspan::sysv {
 // only what calls could have made: for an ordinary user, that user's own calls within the space's limits.
 class Vetting {
  public:
-  Vetting(const Settings& settings, Credentials who, KeySpaceId space, const Overrides& overrides, bool has_new_quota = false)
+  Vetting(const Settings& settings, Credentials who, KeySpaceId space, const Overrides& overrides,
+          bool has_new_quota = false)
       : settings_(settings),
         who_(std::move(who)),
         space_(space),
         limits_(limits_with(overrides, settings.limits)),
-        quota_(quota_of(overrides)), has_new_quota_(has_new_quota) {}
+        quota_(quota_of(overrides)),
+        has_new_quota_(has_new_quota) {}
 
   // These throw std::runtime_error with the reason for a refusal. The first gives the record's object shard.
   ShardId admit(const snapshot::Record& record);
