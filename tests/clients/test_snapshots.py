@@ -413,7 +413,7 @@ def test_a_crash_in_a_restore_leaves_nothing(tmp_path):
             agent.connect(str(site.cluster.directory / "node4/run/snapshots.sock"))
             for record in records_of(folder / MAIN):
                 if record[0] in range(1, 6):  # the space and its objects, each in an admin::Restore
-                    agent.sendall(struct.pack("<II", len(record) + 5, 3) + record + b"\0")
+                    agent.sendall(struct.pack("<II", len(record) + 6, 3) + record + b"\0\0")
                     agent.recv(4096)
             assert len(site.objects("default")) == 5
             site.cluster.drill("crash", 4)

@@ -276,7 +276,7 @@ void SpaceDirectory::on_swept(const Origin& keeper, const Swept& swept, const St
 }
 
 void SpaceDirectory::remind(const Origin& keeper, CallId call, const StepContext& context) {
-  if (is_inheriting_) return unreminded_.push_back({keeper, call});
+  if (is_inheriting_) return static_cast<void>(unreminded_.emplace_back(keeper, call));
   Reminder reminder;
   KeySpaceId first = kDefaultSpace + 1;
   for (const auto& [id, space] : spaces_) {
