@@ -609,21 +609,25 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [blocked-tcp-loses-messages](bugs/blocked-tcp-loses-messages.md) | Blocked TCP lost large messages |
 | [bounced-readv-risks-pages](bugs/bounced-readv-risks-pages.md) | A read that gave nothing put its buffers at risk |
 | [byte-flag-spoils-proof](bugs/byte-flag-spoils-proof.md) | A proof took the first lap's flag for every lap's |
+| [cancelled-drain-returns](bugs/cancelled-drain-returns.md) | A drain came back after another node had called it off |
 | [deaf-node-loses-messages](bugs/deaf-node-loses-messages.md) | A node that could send but not receive emptied a queue |
 | [end-seen-before-its-wake](bugs/end-seen-before-its-wake.md) | An end was seen before its undo had served a counted sleeper |
 | [errno-spoils-proof](bugs/errno-spoils-proof.md) | A proof did not know that libm had set errno |
 | [failed-semop-changes-undo](bugs/failed-semop-changes-undo.md) | A failed `semop` erased an adjustment |
 | [fatal-alarm-takes-message](bugs/fatal-alarm-takes-message.md) | A receiver that its alarm had killed took a later message |
 | [firm-take-passes-twice](bugs/firm-take-passes-twice.md) | One post let two takes return |
+| [forced-council-seats-nobody](bugs/forced-council-seats-nobody.md) | A council forced from a blank log could not seat former voters |
+| [forced-start-ignores-shutdown](bugs/forced-start-ignores-shutdown.md) | A forced start resumed a cluster that had been shut down |
+| [old-logs-abort-substitutes](bugs/old-logs-abort-substitutes.md) | Former voters aborted after a recovery from old logs |
 | [removal-lengthens-calls](bugs/removal-lengthens-calls.md) | After EIDRM, a signalled call took a much later message |
 | [restarted-scan-spoils-proof](bugs/restarted-scan-spoils-proof.md) | A proof took an endless wait for a counted loop |
 | [reverted-take-keeps-old-pid](bugs/reverted-take-keeps-old-pid.md) | GETPID forgot a holder whose node was expelled |
 | [sibling-takes-alarm](bugs/sibling-takes-alarm.md) | A sibling took the alarm, and the sleeper slept on |
 | [signal-cuts-proof](bugs/signal-cuts-proof.md) | A handler jumped out of a loop whose pages were already at risk |
 | [signal-undoes-post](bugs/signal-undoes-post.md) | A signal took back a post that had returned |
+| [sigterm-skips-its-turn](bugs/sigterm-skips-its-turn.md) | A signalled agent gave up before its turn, and took its vote with it |
 | [stale-preview-hangs-set](bugs/stale-preview-hangs-set.md) | A stale preview hung a set |
-| [time-out-spent-on-the-way](bugs/time-out-spent-on-the-way.md) | A save used up the time of `semtimedop` |
-| [workers-oom-stops-node](bugs/workers-oom-stops-node.md) | One spread worker's OOM kill stopped its node's agent |
+| [stop-ignores-waiting-node](bugs/stop-ignores-waiting-node.md) | A stop ended every object while another agent waited to join |
 | [swapped-warden-misses-fence](bugs/swapped-warden-misses-fence.md) | A warden that waited for swap let its programs outlive their lease |
 | [spread-imitated-its-files](bugs/spread-imitated-its-files.md) | A spread worker's pipes and files were imitations, which lost data in silence |
 - [Root restored a user's forgery through a link](bugs/restore-trusts-users-link.md)
@@ -657,3 +661,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [Dead processes' pids came straight back after a restore](bugs/restored-pids-come-back.md)
 - [A snapshot waited for a node that had rejoined](bugs/snapshot-misses-rejoin.md)
 - [A suspected node kept an old limit](bugs/suspect-keeps-old-limit.md)
+| [three-copies-stop-freezes](bugs/three-copies-stop-freezes.md) | With three copies, a stop that left two nodes froze them |
+| [time-out-spent-on-the-way](bugs/time-out-spent-on-the-way.md) | A save used up the time of `semtimedop` |
+| [trial-log-founds-cluster](bugs/trial-log-founds-cluster.md) | The log of an old trial founded a second cluster |
+| [workers-oom-stops-node](bugs/workers-oom-stops-node.md) | One spread worker's OOM kill stopped its node's agent |

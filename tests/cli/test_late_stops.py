@@ -92,6 +92,22 @@ def test_the_start_after_a_shutdown_that_missed_nodes_has_no_lost_shards():
         assert cluster.ask_agent(0, "status")["shards"]["lost"] == 0
 
 
+def test_nor_has_one_that_must_be_forced_since_a_missed_node_is_gone():
+    with LocalCluster(6) as cluster:
+        voters = [agent_pid(cluster, node) for node in range(3)]
+        cluster.drill("cut", "3,4,5")
+        cluster.keyspan("shutdown", "--node", 0, check=False)
+        eventually(lambda: all(map(is_dead, voters)), 3 * PATIENCE)
+        cluster.drill("crash", 5)
+        cluster.drill("heal")
+        for node in range(3):
+            cluster.drill("restart", node)
+        eventually(lambda: "node5" in cluster.keyspan("status", "--node", 0, check=False).stdout)
+        cluster.keyspan("recover", "--node", 0, "force-council")
+        eventually(lambda: cluster.run(0, ["true"], check=False).returncode == 0, 3 * PATIENCE)
+        assert cluster.ask_agent(0, "status")["shards"]["lost"] == 0
+
+
 def test_a_shutdown_that_reached_one_voter_leaves_the_objects_when_it_returns():
     with LocalCluster(4) as cluster:
         cluster.run(3, [*PERL, SEND])

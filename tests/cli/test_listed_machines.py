@@ -97,6 +97,24 @@ def test_two_trials_in_one_council_say_what_they_wait_for(agents, folder):
     agents.await_service(150, 151, 152)
 
 
+@pytest.mark.parametrize("trial", [[153], [153, 154, 155]])
+def test_the_logs_of_a_trial_on_other_machines_found_no_cluster(agents, folder, trial):
+    for byte in trial:
+        agents.start(byte, ",".join(f"127.1.0.{each}" for each in trial))
+    agents.await_service(*trial)
+    agents.keyspan(trial[0], "shutdown")
+    for byte in trial:
+        agents.running[byte].wait(PATIENCE)
+        assert (folder / f"{byte}/data/council.log").exists()
+    everyone = [150, 151, 152, *trial]
+    for byte in everyone:
+        agents.start(byte, "127.1.0.150,127.1.0.151,127.1.0.152", first_start=False)
+    assert not comes_true(lambda: any(agents.status(byte).get("serving") for byte in everyone), 8)
+    eventually(lambda: all(agents.status(byte).get("awaits_founding") for byte in everyone))
+    agents.keyspan(150, "init")
+    agents.await_service(*everyone)
+
+
 def test_doctor_names_the_agents_that_have_another_address_for_a_listed_name(agents, folder):
     boot = with_hosts(folder, "127.1.0.150 first\n127.1.0.151 second\n127.1.0.152 third\n")
     config = settings(agents.network, folder, council=["first", "second", "third"], listen="127.1.0.151", run_dir=str(folder / "151/run"))

@@ -240,6 +240,18 @@ struct Reach {
   KS_FIELDS(id, node, members)
 };
 
+// From an agent that is stopping, to wherever another may run.
+struct RollCall {
+  KS_NO_FIELDS
+};
+
+// The reply of an agent that is not stopping.
+struct Present {
+  NodeId node = kNoNode;
+
+  KS_FIELDS(node)
+};
+
 // A message between two nodes that have no direct path, on its way through a third.
 struct Relayed {
   Address from;
@@ -250,8 +262,9 @@ struct Relayed {
   KS_FIELDS(from, to, hears_directly, message)
 };
 
-using Message = std::variant<VoteRequest, VoteReply, Append, AppendReply, Hello, Answer, Redirect, Beat,
-                             Requests, MapNews, SurvivingMap, Force, Relayed, RelayedRenewal, Renewals,
-                             Grants, RelayedAnswer, Sounding, Knock, Reach, Found, Unfounded>;
+using Message =
+    std::variant<VoteRequest, VoteReply, Append, AppendReply, Hello, Answer, Redirect, Beat, Requests,
+                 MapNews, SurvivingMap, Force, Relayed, RelayedRenewal, Renewals, Grants, RelayedAnswer,
+                 Sounding, Knock, Reach, Found, Unfounded, RollCall, Present>;
 
 }  // namespace keyspan::council

@@ -144,6 +144,10 @@ class Participant::Impl {
                    [&](const Reach& reach) {
                      if (leader_) leader_->receive(reach);
                    },
+                   [&](const RollCall&) {
+                     if (lease_client_.runs_on()) context_.post.send(from, Present{context_.self.node});
+                   },
+                   [&](const Present& present) { lease_client_.outsiders().receive(from, present); },
                    [](const Relayed&) {},
                },
                message);
@@ -170,7 +174,7 @@ class Participant::Impl {
 
   void note_leader(const Address& leader, const Answer& answer) {
     if (has_voter(answer.voters, context_.self.node)) return;
-    raft_.note_other_leader();
+    raft_.note_other_leader(leader);
     if (raft_.follows(leader)) return;
     // Its log has forked from that leader's. Only a new agent is safe from the messages of both.
     if (ledger_.state().recovering() && answer.version > ledger_.map().version &&
@@ -181,6 +185,7 @@ class Participant::Impl {
   }
 
   void on_hello(const Address& from, const Hello& hello) {
+    if (hello.application) lease_client_.outsiders().note(from);
     if (leader_) return leader_->receive(from, hello);
     if (hello.cluster != 0) raft_.note_survivor();
     if (raft_.awaits_founding()) context_.post.send(from, Unfounded{});
@@ -307,6 +312,8 @@ void Participant::programs_gone(bool has_unsaved_pages) {
 }
 void Participant::renew_soon() { impl_->lease_client().renew_soon(); }
 void Participant::note_stop() { impl_->lease_client().note_stop(); }
+void Participant::call_roll() { impl_->lease_client().outsiders().call_roll(); }
+std::vector<Address> Participant::outsiders() const { return impl_->lease_client().outsiders().present(); }
 void Participant::note_shard_answer() { impl_->lease_client().note_shard_answer(); }
 void Participant::force_recovery(bool even_in_a_minority) { impl_->force_recovery(even_in_a_minority); }
 

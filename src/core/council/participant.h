@@ -118,6 +118,11 @@ class Participant {
   // The agent has been told to stop, and will start no program again.
   void note_stop();
 
+  // The agents that are outside the map, are not stopping, and have lately answered call_roll(). Call that
+  // about once a second. It reaches the listed addresses, and those of every member or applicant so far.
+  void call_roll();
+  std::vector<Address> outsiders() const;
+
   // No path, direct or relayed, reaches `peer`. The council expels one of the two and moves its shards.
   // Call it again, about once a second, for as long as that lasts.
   void report_unreachable(NodeId peer);

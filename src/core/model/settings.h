@@ -40,6 +40,7 @@ struct Settings {
   bool holds_pages(ShardId shard) const { return shard >= object_shards; }
 
   bool operator==(const Settings&) const = default;
+  int fewest_copies() const { return std::min<int>(copies, 2); }  // with which a cluster still serves
   KS_FIELDS(copies, lease, pids_per_node, pages, object_shards, page_shards, limits)
 };
 

@@ -365,8 +365,15 @@ bool Agent::must_stay() {
 bool Agent::may_give_up() {
   const ClusterMap& map = node_.map();
   const bool is_saving = warden_ || node_.cache().has_unsaved_writes();
+  if (hands_over()) {
+    last_copies_.ask();
+    if (drains_.awaits_turn(node_.id()) && last_copies_.others_can_serve()) {
+      headway_.note();
+      stalled_before_stop_ = false;
+    }
+  }
   const bool has_waited = headway_.stalled() || (stalled_before_stop_ && !is_saving);
-  const bool can_drain = draining_ || map.staying_without(node_.id()) >= map.settings.copies;
+  const bool can_drain = draining_ || map.staying_without(node_.id()) >= map.settings.fewest_copies();
   if (!has_waited && (is_saving || can_drain)) return false;
   return !hands_over() || last_copies_.may_end(has_waited);
 }
@@ -376,7 +383,8 @@ std::string Agent::left_behind() {
   if (node_.cache().has_unsaved_writes())
     parts.push_back(fmt::format("unsaved pages, which are lost ({} of them written)",
                                 node_.cache().pages_to_hand_back()));
-  if (const int copies = copies_on(node_.map(), node_.id()); draining_ && copies > 0)
+  if (const int copies = copies_on(node_.map(), node_.id());
+      (draining_ || last_copies_.others_can_serve()) && copies > 0)
     parts.push_back(
         fmt::format("its copies of {} shards, which are lost if their other holders go too", copies));
   return fmt::format("{}", fmt::join(parts, ", and "));

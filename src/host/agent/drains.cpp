@@ -15,16 +15,6 @@ constexpr Duration kAskInterval = 1s;
 constexpr Duration kCheckPatience = 5s;  // the command waits meanwhile
 constexpr char kNoAnswer[] = "the node does not answer";
 
-// A stop waits for its turn, which is sure to come unless an earlier loss is still unrepaired.
-bool is_sure_of_a_turn(const ClusterMap& map, NodeId node) {
-  const auto answers = [&](NodeId holder) {
-    return map.find(holder) != nullptr && !map.find(holder)->suspected;
-  };
-  return map.staying_without(node) >= map.settings.copies &&
-         std::ranges::all_of(
-             map.shards, [&](const Placement& shard) { return std::ranges::all_of(shard.chain, answers); });
-}
-
 // Replies with what `step` makes of a broadcast's answers, or with what it throws.
 Broadcast::Reply replying(Broadcast::Reply reply, std::function<Drains::Json(const Drains::Json&)> step) {
   return [reply = std::move(reply), step = std::move(step)](const Drains::Json& answers) {
@@ -54,7 +44,7 @@ void Drains::begin(NodeId node, bool shards_only, const Broadcast::Reply& reply)
   }
   if (shards_only || member.draining) return reply(ask_council(node, shards_only));
   const auto check = [this, node, &map](const Json& answers) {
-    require_room(node);
+    require_nodes(node, map.settings.copies);
     const Shortfall lacking = bytes_without_room(map, node, answers);
     if (lacking.data > 0) {
       throw std::runtime_error(
@@ -118,7 +108,7 @@ Drains::Json Drains::progress(NodeId node, bool shards_only) {
   if (!member.draining && shards_only && awaited > 0) {
     obstacle = "another node's shards are not moving, and the drain begins when they have";
     // Only a council that renews leases gives turns, and keeps the map up to date.
-    if (agent_.serving() && is_sure_of_a_turn(map, node)) agent_.headway().note();
+    if (agent_.serving() && awaits_turn(node)) agent_.headway().note();
   } else if (!member.draining) {
     obstacle = "the council has not answered, and the drain begins when it does";
   } else if (member.suspected) {
@@ -131,7 +121,8 @@ Drains::Json Drains::progress(NodeId node, bool shards_only) {
   const bool stalled = obstacle != nullptr && agent_.headway().stalled();
   // A stop goes ahead even if it is refused, so it waits for room: the other nodes may be restarting too.
   const bool waits_for_room = shards_only && !stalled && map.members.size() > 1;
-  if (!member.draining && !waits_for_room) require_room(node);
+  if (!member.draining && !waits_for_room)
+    require_nodes(node, shards_only ? map.settings.fewest_copies() : map.settings.copies);
   return {{"id", node},
           {"name", member.name},
           {"is_self", node == agent_.node().id()},
@@ -141,6 +132,18 @@ Drains::Json Drains::progress(NodeId node, bool shards_only) {
           {"copies_awaited", awaited},
           {"stalled", stalled ? Json(obstacle) : Json()},
           {"drained", found->second.drained.has_value()}};
+}
+
+// A turn is sure to come while the council works, unless an earlier loss is still unrepaired.
+bool Drains::awaits_turn(NodeId node) const {
+  const ClusterMap& map = agent_.node().map();
+  const auto answers = [&](NodeId holder) {
+    return map.find(holder) != nullptr && !map.find(holder)->suspected;
+  };
+  const auto is_whole = [&](const Placement& shard) { return std::ranges::all_of(shard.chain, answers); };
+  return agent_.node().council().status().leader && answers(node) && !map.find(node)->draining &&
+         map.staying_without(node) >= map.settings.fewest_copies() &&
+         std::ranges::all_of(map.shards, is_whole);
 }
 
 Drains::Json Drains::last_steps() {
@@ -171,13 +174,12 @@ const char* Drains::last_obstacle(NodeId node, Drain& drain) {
   return "the council cannot do without it yet, or does not answer";
 }
 
-void Drains::require_room(NodeId node) {
-  const ClusterMap& map = agent_.node().map();
-  const int left = map.staying_without(node);
-  if (left >= map.settings.copies) return;
+void Drains::require_nodes(NodeId node, int copies) {
+  const int left = agent_.node().map().staying_without(node);
+  if (left >= copies) return;
   agent_.node().council().stop_asking_to_drain(node);
-  throw std::runtime_error(fmt::format("only {} nodes would be left to hold {} copies: add a node first",
-                                       left, map.settings.copies));
+  throw std::runtime_error(
+      fmt::format("only {} nodes would be left to hold {} copies: add a node first", left, copies));
 }
 
 // The council removes a node that answers only when it has drained.

@@ -27,6 +27,9 @@ class Drains {
   // Says whether the node still drains. Call it until it does not.
   void cancel(NodeId node, const Broadcast::Reply& reply);
 
+  // Whether a stop of the node should wait for other stops. That uses up none of its patience.
+  bool awaits_turn(NodeId node) const;
+
   // What keeps this node, once it holds no shard. The map does not tell.
   Json last_steps();
 
@@ -44,7 +47,7 @@ class Drains {
 
   Json ask_council(NodeId node, bool shards_only);
   const char* last_obstacle(NodeId node, Drain& drain);
-  void require_room(NodeId node);
+  void require_nodes(NodeId node, int copies);
 
   Agent& agent_;
   const Clock& clock_;

@@ -12,14 +12,20 @@ namespace keyspan::agent {
 // stopping before it asks, so of two holders that stop together, at least one hears of the other.
 class LastCopies {
  public:
-  LastCopies(const node::Node& node, const Clock& clock, Broadcast& broadcast)
+  LastCopies(node::Node& node, const Clock& clock, Broadcast& broadcast)
       : node_(node), clock_(clock), broadcast_(broadcast) {}
 
   void note_stop() { stopping_.insert(node_.id()); }
 
-  // True once each of this node's shards has another holder that stays. If `has_waited`, also when no node
-  // stays at all. Requires note_stop(). Call it until it is true.
+  // Keeps the answers below up to date. Requires note_stop().
+  void ask();
+
+  // True once each of this node's shards has another holder that stays. If `has_waited`, also when no agent
+  // runs on at all, in the map or outside it.
   bool may_end(bool has_waited);
+
+  // Whether enough nodes stay to make a cluster.
+  bool others_can_serve() const;
 
   Broadcast::Json answer(const Broadcast::Json& question);
 
@@ -29,12 +35,14 @@ class LastCopies {
   void on_answers(const Broadcast::Json& answers);
   Nodes unheard() const;
 
-  const node::Node& node_;
+  node::Node& node_;
   const Clock& clock_;
   Broadcast& broadcast_;
   Nodes stopping_;
   std::optional<Nodes> staying_;  // by the last round of answers
   Time ask_at_;
+  Time roll_call_at_;
+  int roll_calls_ = 0;
   Time warn_at_;
 };
 

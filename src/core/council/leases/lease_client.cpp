@@ -25,6 +25,11 @@ constexpr Duration kLeaderMemory = 1s;
 constexpr Duration kRequestResend = 200ms;
 constexpr size_t kRequestsPerDatagram = 62;
 
+bool is_reversible(const Request& request) {
+  using enum Request::Kind;
+  return request.kind == Drain || request.kind == Stop || request.kind == CancelDrain;
+}
+
 }  // namespace
 
 LeaseClient::LeaseClient(Context& context, Listener& listener)
@@ -177,7 +182,14 @@ void LeaseClient::receive(const MapNews& news) {
   if (!news.welcome.empty() && change) context_.post.spread({map().cluster, encode(map())}, news.welcome);
   if (copy_.has_gap()) hello_at_ = std::min(hello_at_, context_.now() + retry() / 3);
   if (!change) return;
+  for (const NodeId node : change->members) {
+    if (const Member* member = map().find(node)) outsiders_.note(member->address);
+  }
   if (!change->members.empty()) {
+    // Another node may reverse what a request has done, and a resend would then do it again.
+    for (const Request& request : std::vector(requests_.begin(), requests_.end())) {
+      if (is_reversible(request) && is_settled(request)) withdraw(request);
+    }
     context_.returning_domains.on_map(map(), context_.now());
     watcher_ = watcher_of(map(), context_.self.node);
     const NodeId ward = ward_of(map(), context_.self.node);

@@ -7,6 +7,7 @@
 
 #include "council/context.h"
 #include "council/map/map_copy.h"
+#include "council/membership/outsiders.h"
 
 namespace keyspan::council {
 
@@ -33,6 +34,8 @@ class LeaseClient {
   void renew_soon();
   void note_shard_answer() { witness_ = true; }
   void note_stop() { stopping_ = true; }
+  bool runs_on() const { return !stopping_ && !removed_; }
+  Outsiders& outsiders() { return outsiders_; }
   void when_map_is_current(std::function<void()> done);
 
   const ClusterMap& map() const { return copy_.map(); }
@@ -74,6 +77,7 @@ class LeaseClient {
   Context& context_;
   Listener& listener_;
   MapCopy copy_;
+  Outsiders outsiders_{context_, copy_.map()};
   Time started_;
 
   std::optional<Address> leader_;

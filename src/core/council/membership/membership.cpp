@@ -132,15 +132,17 @@ bool Membership::can_do_without(std::string_view domain) const {
 
 void Membership::choose_drains() {
   const ClusterMap& map = ledger_.map();
-  choose_stops();
   // Each asker has checked only its own drain, so together they may be too many.
-  const auto too_many = [&] {
+  const auto keep = [&](int nodes) {
     const auto stays = [&](const auto& entry) {
       return entry.second.stays() && !to_drain_.contains(entry.first);
     };
-    return std::ranges::count_if(map.members, stays) < map.settings.copies;
+    while (!to_drain_.empty() && std::ranges::count_if(map.members, stays) < nodes)
+      to_drain_.erase(to_drain_.begin());
   };
-  while (!to_drain_.empty() && too_many()) to_drain_.erase(to_drain_.begin());
+  keep(map.settings.copies);
+  choose_stops();
+  keep(map.settings.fewest_copies());  // a stop cannot be refused, and only a drain passes its seat on
 }
 
 // When most nodes are silent, and not all in one domain, the fault is more likely the network's or this

@@ -166,7 +166,7 @@ std::optional<State> Recovery::resume(NodeId newest, bool waited) {
         "gone";
     return std::nullopt;
   }
-  if (!is_forced() && has_stopped(best)) return reboot(best, waited);
+  if ((!is_forced() || was_shut_down(best)) && has_stopped(best)) return reboot(best, waited);
   // The logs and a few survivors may all be out of date together.
   std::vector<std::string> missing;
   size_t leased = 0;

@@ -32,10 +32,10 @@ void publish_move(const ClusterMap& map, Placement& placement, Chain chain) {
   placement.move = Move{next_epoch(placement), std::move(chain), source};
 }
 
-bool needs_repair(const ClusterMap& map, const Placement& placement, size_t length) {
-  const bool sound = placement.move
-                         ? all_reachable(map, placement.move->chain) && reachable(map, placement.move->source)
-                         : all_reachable(map, placement.chain) && placement.chain.size() >= length;
+bool needs_repair(const ClusterMap& map, const Placement& placement, std::optional<size_t> length) {
+  const bool sound =
+      placement.move ? all_reachable(map, placement.move->chain) && reachable(map, placement.move->source)
+                     : all_reachable(map, placement.chain) && (!length || placement.chain.size() == length);
   return !sound && std::ranges::any_of(placement.chain, [&](NodeId node) { return reachable(map, node); });
 }
 
@@ -157,7 +157,7 @@ void repair(ClusterMap& map, const Domains& returning) {
 void note_former_chains(const ClusterMap& map, FormerChains& former) {
   for (size_t shard = 0; shard < map.shards.size(); ++shard) {
     const Placement& placement = map.shards[shard];
-    if (needs_repair(map, placement, 0))
+    if (needs_repair(map, placement, std::nullopt))
       former.try_emplace(shard, FormerChain{placement.move ? placement.move->chain : placement.chain});
   }
 }

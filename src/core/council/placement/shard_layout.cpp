@@ -17,9 +17,11 @@ constexpr int kScatter = 4;
 }  // namespace
 
 size_t ShardLayout::length_for(const ClusterMap& map) {
-  const size_t reachable =
+  const auto reachable =
       std::ranges::count_if(map.members, [](const auto& each) { return !each.second.suspected; });
-  return std::min<size_t>(map.settings.copies, std::max<size_t>(reachable, 2));
+  const auto lasting =
+      std::ranges::count_if(map.members, [](const auto& each) { return !each.second.draining; });
+  return std::clamp<size_t>(std::min(reachable, lasting), map.settings.fewest_copies(), map.settings.copies);
 }
 
 ShardLayout::ShardLayout(const ClusterMap& map, const FullNodes& full, const Domains& returning)
@@ -46,6 +48,8 @@ ShardLayout::ShardLayout(const ClusterMap& map, const FullNodes& full, const Dom
       const auto gone = std::ranges::remove_if(chain, [&](NodeId node) { return !index_.contains(node); });
       chain.erase(gone.begin(), gone.end());
     }
+    if (chain.size() > copies_)  // then too few nodes stay for all of its holders to
+      chain.erase(std::ranges::find_if(chain, [&](NodeId node) { return map.find(node)->draining; }));
     for (size_t position = 0; position < chain.size(); ++position) {
       const auto found = index_.find(chain[position]);
       if (found != index_.end()) assign({static_cast<ShardId>(shard), position}, found->second);

@@ -40,22 +40,29 @@ void Raft::step() {
 
 // Following.
 
-bool Raft::accepts_leader(const Append& append) const {
+bool Raft::accepts_leader(const Address& from, const Append& append) const {
   const Lineage& theirs = append.previous.lineage;
   if (theirs == log_.lineage() || log_.blank()) return append.term >= term_;
-  return log_.inherited() || theirs.count > log_.lineage().count ||
+  const bool is_invited = append.to_learner && from == other_leader_ && context_.now() < other_leader_until_;
+  return is_invited || log_.inherited() || theirs.count > log_.lineage().count ||
          (append.term == term_ && voted_for_ == append.leader);
 }
 
 void Raft::receive(const Address& from, Append append) {
   if (append.to != context_.self.node) return;
-  if (!accepts_leader(append)) {
+  if (!accepts_leader(from, append)) {
     if (append.term < term_) {
       context_.post.send(from, AppendReply{append.previous.lineage, term_, context_.self.node});
     }
     return;
   }
-  if (append.previous.lineage != leader_lineage_) matched_ = acknowledged_ = leader_round_ = 0;
+  const std::pair tenure(append.leader, append.term);
+  if (std::exchange(tenure_, tenure) != tenure || append.previous.lineage != leader_lineage_) {
+    matched_ = acknowledged_ = leader_round_ = 0;
+    // No quorum rests on a learner's log. A former voter's may be a branch that a recovery has dropped since,
+    // with the same terms and indexes as the leader's.
+    if (append.to_learner) log_.disown();
+  }
   follow(append.term);
   if (voted_for_ == kNoNode) voted_for_ = append.leader;
   restart_election_timer();
@@ -157,7 +164,8 @@ Append Raft::append_after(NodeId node, Index previous) const {
           .to = node,
           .round = round_,
           .previous = log_.position(previous),
-          .commit = commit_};
+          .commit = commit_,
+          .to_learner = learner_ && learner_->node == node};
 }
 
 void Raft::replicate(NodeId node, Peer& peer) {

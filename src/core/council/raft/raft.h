@@ -37,7 +37,7 @@ class Raft {
   Time next_deadline() const;
 
   // A council that works without this node was heard: neither start nor support another.
-  void note_other_leader();
+  void note_other_leader(const Address& leader);
   // A member of a running cluster was heard: do not found a new one.
   void note_survivor();
   // For a few seconds, this node may found a council.
@@ -131,7 +131,7 @@ class Raft {
   bool may_lead(const Position& candidate, bool forced) const;
   void take_office(Mandate mandate);
 
-  bool accepts_leader(const Append& append) const;
+  bool accepts_leader(const Address& from, const Append& append) const;
   AppendReply::Result store(Append& append);
   void acknowledge(AppendReply::Result result);
 
@@ -150,6 +150,7 @@ class Raft {
   uint64_t resets_ = 0;
 
   Time election_at_;
+  Address other_leader_;
   Time other_leader_until_ = kLongAgo;
   Time survivor_until_ = kLongAgo;
   Time rival_until_ = kLongAgo;
@@ -164,6 +165,7 @@ class Raft {
 
   // As a follower.
   Address leader_;
+  std::pair<NodeId, Term> tenure_;  // a recovery from old logs can use a term again, but not a node's id
   Lineage leader_lineage_;
   Time leader_heard_at_ = kLongAgo;
   uint64_t leader_round_ = 0;

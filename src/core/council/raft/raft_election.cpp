@@ -26,7 +26,10 @@ bool are_rivals(const Lineage& one, const Lineage& other) { return one.count == 
 
 }  // namespace
 
-void Raft::note_other_leader() { other_leader_until_ = context_.now() + kOtherLeaderMemory; }
+void Raft::note_other_leader(const Address& leader) {
+  other_leader_ = leader;
+  other_leader_until_ = context_.now() + kOtherLeaderMemory;
+}
 
 void Raft::note_survivor() { survivor_until_ = context_.now() + kSurvivorMemory; }
 
@@ -77,7 +80,7 @@ void Raft::on_election_timeout() {
     count_votes(true);
     if (role_ == Role::Leader || election_.trial != was_trial) return;
     heard_only_blanks_ = std::ranges::all_of(
-        election_.replies, [](const auto& each) { return !each.second || each.second->blank; });
+        election_.replies, [](const auto& each) { return !each.second || each.second->blank(); });
     obstacle_ = describe_obstacle();
   }
   role_ = Role::Follower;
@@ -107,7 +110,7 @@ void Raft::canvass(bool trial) {
   const VoteRequest request{election_.ballot,   trial, election_.word, term_ + (trial ? 1 : 0),
                             context_.self.node, last};
   election_.replies[context_.self.address] =
-      VoteReply{election_.ballot, term_, context_.self.node, may_lead(last, is_forced()), log_.blank()};
+      VoteReply{election_.ballot, term_, context_.self.node, may_lead(last, is_forced()), log_.lineage()};
   for (const auto& [address, reply] : election_.replies) {
     if (!reply) context_.post.send(address, request);
   }
@@ -137,7 +140,7 @@ void Raft::receive(const Address& from, const VoteRequest& request) {
     voted_for_ = request.candidate;
     restart_election_timer();
   }
-  context_.post.send(from, VoteReply{request.ballot, term_, context_.self.node, granted, log_.blank()});
+  context_.post.send(from, VoteReply{request.ballot, term_, context_.self.node, granted, log_.lineage()});
 }
 
 void Raft::receive(const Address& from, const VoteReply& reply) {
@@ -150,13 +153,18 @@ void Raft::receive(const Address& from, const VoteReply& reply) {
 }
 
 // A committed entry is on most of the voters' disks, so it survives while fewer than half are blank.
+//
+// But those are the log's own voters, and an inherited one may be another cluster's, such as a trial's.
+// Only the list of addresses ties it to this cluster, so a listed machine must have one of the same lineage.
 bool Raft::logs_suffice() const {
   int balance = 0;
+  bool is_vouched_for = !log_.inherited();
   for (const auto& [address, reply] : election_.replies) {
+    is_vouched_for |= context_.is_configured(address) && reply && reply->lineage == log_.lineage();
     if (std::ranges::count(log_.voters(), address, &Voter::address) > 0)
-      balance += reply && reply->blank ? -1 : 1;
+      balance += reply && reply->blank() ? -1 : 1;
   }
-  return balance > 0;
+  return balance > 0 && is_vouched_for;
 }
 
 // The listed machines are the ones that it is told are gone, so it counts only the others.
@@ -234,7 +242,7 @@ std::string Raft::describe_obstacle() const {
   bool refused = false;
   for (const auto& [address, reply] : election_.replies) {
     if (!reply) silent.push_back(to_string(address));
-    if (reply && reply->blank) ++blank;
+    if (reply && reply->blank()) ++blank;
     if (reply && !reply->granted) refused = true;
   }
   if (awaits_founding()) {

@@ -19,10 +19,11 @@ class RaftLog {
 
   bool blank() const { return snapshot_.at.lineage.count == 0; }
 
-  // Left by an earlier agent. It may be old, so it takes part in elections but is never built upon, unless
-  // it wins one.
+  // Left by an earlier agent, or an earlier time as a voter. It may be old, so it takes part in elections but
+  // is never built upon, unless it wins one.
   bool inherited() const { return inherited_; }
   void claim() { inherited_ = false; }
+  void disown() { inherited_ = true; }
 
   const Snapshot& snapshot() const { return snapshot_; }
   const Lineage& lineage() const { return snapshot_.at.lineage; }

@@ -78,9 +78,10 @@ struct VoteReply {
   Term term = 0;
   NodeId voter = kNoNode;
   bool granted = false;
-  bool blank = false;
+  Lineage lineage;  // of the voter's log
 
-  KS_FIELDS(ballot, term, voter, granted, blank)
+  bool blank() const { return lineage.count == 0; }
+  KS_FIELDS(ballot, term, voter, granted, lineage)
 };
 
 // Without entries, a heartbeat.
@@ -93,8 +94,9 @@ struct Append {
   std::optional<Snapshot> snapshot;  // at `previous`
   std::vector<Entry> entries;
   Index commit = 0;
+  bool to_learner = false;
 
-  KS_FIELDS(term, leader, to, round, previous, snapshot, entries, commit)
+  KS_FIELDS(term, leader, to, round, previous, snapshot, entries, commit, to_learner)
 };
 
 struct AppendReply {

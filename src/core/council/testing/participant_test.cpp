@@ -421,6 +421,97 @@ TEST_P(Council, SubstitutesGoOnAloneOnceTheLastListedMachineHasDrained) {
   }
 }
 
+TEST_P(Council, StopsLeaveTwoNodesServingThoughThreeCopiesAreWanted) {
+  for (const auto& [voters, nodes] : {std::pair(1, 3), {3, 3}, {3, 5}, {5, 7}}) {
+    TestCluster& cluster = boot({.nodes = nodes,
+                                 .voters = voters,
+                                 .settings = {.copies = 3, .object_shards = 16, .page_shards = 32}});
+    for (int machine = 0; machine < nodes - 2; ++machine) {
+      cluster.agent(machine).participant->drain_in_turn(cluster.agent(machine).id);
+      ASSERT_TRUE(cluster.run_until([&] { return cluster.agent(machine).drained; })) << nodes;
+      cluster.crash(machine);
+    }
+    cluster.run(10s);
+    EXPECT_TRUE(cluster.healthy()) << nodes;
+    cluster.start_all();
+    EXPECT_TRUE(cluster.settles());
+    EXPECT_EQ(cluster.agent(0).map().shards.front().chain.size(), 3);
+    EXPECT_EQ(cluster.expulsions(), 0);
+  }
+}
+
+TEST_P(Council, ARollCallFindsAFormerMemberThatCannotJoin) {
+  TestCluster& cluster = boot({.nodes = 6});
+  for (const int machine : {0, 1, 2, 3}) cluster.crash(machine);
+  const auto outsiders = [&] {
+    cluster.run(6s);
+    cluster.agent(5).participant->call_roll();
+    cluster.run(1s);
+    return cluster.agent(5).participant->outsiders();
+  };
+  EXPECT_TRUE(outsiders().empty());
+  cluster.start(3);
+  EXPECT_EQ(outsiders(), std::vector{TestCluster::address(3)});
+  cluster.agent(3).participant->note_stop();
+  EXPECT_TRUE(outsiders().empty());
+}
+
+TEST_P(Council, ADrainThatAnotherNodeCallsOffAtOnceStaysOff) {
+  TestCluster& cluster = boot();
+  cluster.copy_time = 2s;
+  const NodeId leaver = cluster.agent(3).id;
+  const auto is_draining = [&] { return cluster.agent(4).map().find(leaver)->draining; };
+  cluster.agent(3).participant->drain(leaver);
+  ASSERT_TRUE(cluster.run_until(is_draining));
+  cluster.agent(4).participant->cancel_drain(leaver);
+  ASSERT_TRUE(cluster.run_until(std::not_fn(is_draining)));
+  EXPECT_FALSE(cluster.run_until(is_draining, 3s));
+}
+
+TEST_P(Council, FormerVotersTakeSeatsInACouncilThatABlankNodeWasForcedToForm) {
+  TestCluster& cluster = boot({.nodes = 5});
+  for (const int machine : {0, 1, 2}) {
+    cluster.agent(machine).participant->drain_in_turn(cluster.agent(machine).id);
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.agent(machine).drained; }));
+    cluster.crash(machine);
+  }
+  cluster.start_all();
+  cluster.run(20s);
+  for (const int machine : {1, 2}) cluster.crash(machine);
+  cluster.restart(0, true);
+  cluster.run(3s);
+  cluster.isolate({0});
+  cluster.agent(0).participant->force_recovery();
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.agent(0).participant->status().leader.has_value(); }));
+  cluster.heal();
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.agent(0).participant->status().voters.size() == 3; }));
+}
+
+TEST_P(Council, FormerVotersDropABranchThatOldLogsHaveReplaced) {
+  TestCluster& cluster = boot({.nodes = 5});
+  const std::array old{cluster.machines[0].disk, cluster.machines[1].disk, cluster.machines[2].disk};
+  const auto stand_in = [&] {
+    for (const int machine : {0, 1}) {
+      cluster.agent(machine).participant->drain_in_turn(cluster.agent(machine).id);
+      ASSERT_TRUE(cluster.run_until([&] { return cluster.agent(machine).drained; }));
+      cluster.crash(machine);
+    }
+    ASSERT_TRUE(cluster.settles());
+    cluster.start_all();
+    cluster.run(20s);
+  };
+  stand_in();
+  for (const int machine : {0, 1, 2}) {
+    cluster.machines[machine].disk = old[machine];
+    cluster.restart(machine);
+  }
+  cluster.run(10s);
+  cluster.agent(4).participant->accept_loss();
+  ASSERT_TRUE(cluster.settles());
+  stand_in();
+  EXPECT_TRUE(cluster.settles());
+}
+
 TEST_P(Council, ADrainThatIsCalledOffEndsEitherWay) {
   TestCluster& cluster = boot();
   TestAgent& leaver = cluster.agent(static_cast<int>(cluster.draw(4)));
