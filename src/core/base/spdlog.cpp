@@ -13,8 +13,6 @@
 #include <spdlog/sinks/ansicolor_sink-inl.h>
 #include <spdlog/sinks/base_sink-inl.h>
 #include <spdlog/sinks/sink-inl.h>
-#include <spdlog/sinks/stdout_sinks-inl.h>
 #include <spdlog/spdlog-inl.h>
 
 template class spdlog::sinks::base_sink<spdlog::details::null_mutex>;
-template std::shared_ptr<spdlog::logger> spdlog::stderr_logger_mt<>(const std::string&);

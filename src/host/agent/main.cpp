@@ -1,7 +1,6 @@
 // keyspand: the agent of one node.
 
 #include <fcntl.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/resource.h>
@@ -17,6 +16,7 @@
 #include "admin/client.h"
 #include "admin/usage.h"
 #include "agent/admin.h"
+#include "agent/log.h"
 #include "agent/metrics.h"
 #include "agent/watchdog.h"
 #include "os/scheduling.h"
@@ -90,14 +90,15 @@ int serve(const Config& config, bool is_installed) {
   std::vector<ListedName> names;
   node::Options options = node_options(config, &names);
   options.identity.shut_down_as = read_shutdown_note(config.data_dir);
-  for (const ListedName& name : names) {
-    if (name.address.is_nowhere()) spdlog::warn("{}; trying to join through the others", name.failure);
-  }
   warden::check_machine();
   raise_descriptor_limit();
   os::must(os::Scheduling::of_agent().apply(), "cannot raise the agent's priority");
   std::signal(SIGPIPE, SIG_IGN);
   const os::Fd signals = stop_signals();
+  log_without_blocking();
+  for (const ListedName& name : names) {
+    if (name.address.is_nowhere()) spdlog::warn("{}; trying to join through the others", name.failure);
+  }
   const os::Fd lock = claim_run_dir(config.run_dir);
   if (is_installed) show_the_way(config.run_dir);
 
@@ -159,11 +160,12 @@ int parse_and_serve(int argc, char** argv) {
 }  // namespace keyspan::agent
 
 int main(int argc, char** argv) {
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("keyspand"));
-  spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l: %v");
   try {
-    return keyspan::agent::parse_and_serve(argc, argv);
+    const int status = keyspan::agent::parse_and_serve(argc, argv);
+    spdlog::default_logger()->flush();
+    return status;
   } catch (const std::exception& error) {
+    spdlog::default_logger()->flush();
     fmt::print(stderr, "keyspand: {}\n", error.what());
     return dynamic_cast<const keyspan::agent::ConfigError*>(&error) != nullptr ? EX_CONFIG : 1;
   }

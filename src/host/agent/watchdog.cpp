@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <condition_variable>
-#include <future>
 
 namespace keyspan::agent {
 namespace {
@@ -33,10 +32,7 @@ void Watchdog::watch(const std::stop_token& stop, Duration patience) {
   for (Duration stuck{}; stuck < patience; stuck = turned_.exchange(false) ? 0s : stuck + kLook) {
     if (nap.wait_for(lock, stop, kLook, [&] { return stop.stop_requested(); })) return;
   }
-  // The log may be what hangs.
-  const std::future<void> logged = std::async(
-      std::launch::async, [&] { spdlog::critical("the agent has hung for {} s, and ends", patience / 1s); });
-  logged.wait_for(kLook);
+  spdlog::critical("the agent has hung for {} s, and ends", patience / 1s);
   std::abort();
 }
 
