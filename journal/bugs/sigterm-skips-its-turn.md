@@ -10,4 +10,6 @@ A model tester found this in 0.6.0.
 
 **Test.** `test_a_signalled_voter_waits_for_its_turn_behind_a_stop_that_finds_no_room` in tests/cli/test_waiting_stops.py, which fails on 0.6.0.
 
-**Cost, and what is left.** Such a stop can wait 70 s for each stuck one before it. While an earlier loss is unrepaired, a voter still gives up after 30 s. Making it wait then was tried, and taken back when `test_a_stop_waits_while_bytes_move_and_fails_when_none_do` timed out.
+**Cost, and what is left.** Such a stop can wait 70 s for each stuck one before it. While an earlier loss is unrepaired, a voter still gives up after 30 s.
+
+**A wrong guess.** The first version hung `test_a_stop_waits_while_bytes_move_and_fails_when_none_do`, and a longer wait for voters was blamed. The cause was that the command trusted a map that no council kept up to date.

@@ -179,7 +179,6 @@ def test_two_listed_machines_return_after_the_third_was_forgotten():
         eventually(lambda: status()["serving"])
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: substitute-voter-exits")
 def test_substitutes_that_were_the_whole_council_stay_up_when_the_listed_machines_return(agents):
     listed, substitutes = (150, 151, 152), (153, 154)
     council = ",".join(f"127.1.0.{byte}" for byte in listed)

@@ -13,6 +13,7 @@ namespace {
 // Longer than a short cut, after which the voter is as good as before.
 constexpr Duration kVoterSilence = 1500ms;
 constexpr Duration kLearningTime = 10s;
+constexpr Duration kJoiningTime = 3s;
 constexpr size_t kFewestForRecovery = 3;
 
 // One that has left the map goes on voting until it hears of that.
@@ -113,7 +114,15 @@ std::optional<Voter> Seating::best_candidate() const {
   return best;
 }
 
+// One that lost its seat before it heard of the recovery's end would take its log for a fork, and exit.
+bool Seating::may_be_recovering(const Voter& voter) const {
+  const Contact* contact = roster_.find(voter.node);
+  return context_.now() - first_review_at_ < kJoiningTime && fitness_of_voter(voter) > Fitness::Leaving &&
+         (contact == nullptr || !contact->hello || contact->hello->version == 0);
+}
+
 void Seating::review() {
+  first_review_at_ = std::min(first_review_at_, context_.now());
   const Voters voters = raft_.log().voters();
   const size_t seats = context_.configured.size();
   const auto ails_alone = [&](const Voter& voter) {
@@ -173,6 +182,7 @@ void Seating::seat(const Voter& candidate) {
 }
 
 void Seating::unseat(const Voter& voter) {
+  if (may_be_recovering(voter)) return;
   if (voter.node == context_.self.node) {
     KS_PROBE("council: leader abdicated");
     return raft_.abdicate();

@@ -35,6 +35,7 @@ class Seating {
   Fitness fitness_of_voter(const Voter& voter) const;
   bool is_last_configured(const Voter& voter) const;
   bool keeps_retirement(const Voter& voter) const;
+  bool may_be_recovering(const Voter& voter) const;
   std::optional<Voter> best_candidate() const;
   void seat(const Voter& candidate);
   void unseat(const Voter& voter);
@@ -45,6 +46,7 @@ class Seating {
   Roster& roster_;
   std::optional<Voter> learner_;
   Time learning_since_;
+  Time first_review_at_ = kNever;
   NodeId slow_learner_ = kNoNode;
 };
 
