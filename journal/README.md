@@ -665,3 +665,5 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [time-out-spent-on-the-way](bugs/time-out-spent-on-the-way.md) | A save used up the time of `semtimedop` |
 | [trial-log-founds-cluster](bugs/trial-log-founds-cluster.md) | The log of an old trial founded a second cluster |
 | [workers-oom-stops-node](bugs/workers-oom-stops-node.md) | One spread worker's OOM kill stopped its node's agent |
+- [A hung log turned one crash into two](bugs/hung-log-loses-shards.md)
+- [A substitute voter exited after a whole restart](bugs/substitute-voter-exits.md)
