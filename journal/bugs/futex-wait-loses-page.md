@@ -92,9 +92,12 @@ Passing over stopped threads was rejected: a frozen or traced sleeper that goes 
 
 **Cost.** These views take at most 4 MB, or 1/256 of the limit, and a traced thread takes 64 KB for its first visit. In a dynamic program, a signal that comes while the page is being mapped has its handler run before the wait, as if it had come just before the call.
 
+## glibc 2.41
+From 2.41, glibc makes all cancellable calls from one instruction, whose address its cancellation handler checks. The tracer leaves that alone, and diverts the call that leads there from the futex code. The shim then calls glibc's function with the view's address. `test_nor_does_one_in_a_newer_glibc` runs Debian 13's libc, where `debootstrap` is installed.
+
 ## What is left
 These waits still take the right to write when they restart. `test_nor_does_one_with_no_address_space_to_spare` is expected to fail under a filter.
 
 - No view of one page is made for a thread with its own seccomp filter, in a process with no address space left, or beyond the 1,024th or 1/256 of the limit.
-- From 2.41 on, glibc makes all cancellable calls from one instruction, whose address its cancellation handler checks. It is left alone, so a dynamic program's `sem_wait` and `pthread_cond_wait` are not covered there. This was not run.
+- In a static or musl program, libc stores to its lock again when a handler ends a timed wait, or lacks `SA_RESTART`. `test_nor_does_one_that_libc_would_begin_again` is expected to fail there. So does an old glibc's wait for a length of time, and a condition before 2.21.
 - A function that has a debugger's breakpoint at the first `shmat` is left alone. So is a site with no room for a jump, in a process that has threads by then.

@@ -1,5 +1,6 @@
-// idler make[-huge], or idler wait|read|free SEGMENT [chroot|filter]. The segment has a page for each kind of
-// wait, with a datum beside its lock. `wait` has a thread sleep on each, and prints how many were woken.
+// idler make[-huge], or idler wait|read|free SEGMENT [chroot|filter|interrupt]. The segment has a page for
+// each kind of wait, with a datum beside its lock. `wait` has a thread sleep on each, and prints how many
+// were woken.
 
 #include <linux/filter.h>
 #include <linux/seccomp.h>
@@ -15,7 +16,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { kSemaphore, kMutex, kCondition, kBarrier, kRwlock, kTimedSemaphore, kTimedMutex, kKinds };
+enum { kSemaphore, kMutex, kCondition, kBarrier, kRwlock, kTimedMutex, kTimedSemaphore, kKinds };
 
 static struct {
   _Alignas(4096) sem_t semaphore;
@@ -104,12 +105,17 @@ static void on_signal(int number) { (void)number; }
 
 static int wait_for_all(void) {
   if (strcmp(jail, "chroot") == 0 && chroot(".") != 0) return 1;
-  sigaction(SIGUSR1, &(struct sigaction){.sa_handler = on_signal, .sa_flags = SA_RESTART}, NULL);
+  // The kernel ends a timed wait after any handler. With `interrupt` it ends all, and only semaphores are
+  // spared.
+  const int interrupts = strcmp(jail, "interrupt") == 0;
+  sigaction(SIGUSR1, &(struct sigaction){.sa_handler = on_signal, .sa_flags = interrupts ? 0 : SA_RESTART},
+            NULL);
   sigset_t signals;
   sigemptyset(&signals);
   sigaddset(&signals, SIGUSR1);
   for (long kind = 0; kind < kKinds; ++kind) {
-    if (kind == kTimedSemaphore) pthread_sigmask(SIG_BLOCK, &signals, NULL);  // any handler ends a timed wait
+    const int is_spared = kind == kTimedSemaphore || kind == (interrupts ? kSemaphore : kTimedMutex);
+    pthread_sigmask(is_spared ? SIG_BLOCK : SIG_UNBLOCK, &signals, NULL);
     pthread_create(&(pthread_t){0}, NULL, sleep_on, (void*)kind);
   }
   while (ended < kKinds) usleep(10000);

@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -9,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from conda_forge import Glibc
-from localcluster import LocalCluster, eventually, run_checked
+from localcluster import BIN, LocalCluster, eventually, run_checked
 from support import cgroup_of, program_of
 from test_escapes import DYNAMIC
 
@@ -74,6 +75,44 @@ def test_a_restarted_wait_puts_no_page_at_risk(cluster, tmp_path, linking, jail)
     check_idle_waits(cluster, f"{IDLER}{linking}", jail, cwd=tmp_path)
 
 
+@pytest.mark.parametrize("linking", ["", pytest.param("-static", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: futex-wait-loses-page"))])
+def test_nor_does_one_that_libc_would_begin_again(cluster, linking):
+    check_idle_waits(cluster, f"{IDLER}{linking}", "interrupt")
+
+
+def test_nor_does_one_in_a_libc_that_is_far_from_the_shim(cluster, tmp_path):
+    run_checked(["gcc", "-shared", "-mcmodel=large", "-x", "c", "-", "-o", tmp_path / "large.so"], input="char table[3L << 30];")
+    run_checked(["gcc", Path(__file__).with_name("idler.c"), "-Wl,--no-as-needed", tmp_path / "large.so", "-o", tmp_path / "idler"])
+    check_idle_waits(cluster, tmp_path / "idler")
+
+
+@pytest.mark.parametrize("linking", ["-pie", "-static"])
+def test_nor_does_one_in_musl(cluster, tmp_path, linking):
+    kernels_headers = ["-idirafter", "/usr/include", "-idirafter", "/usr/include/x86_64-linux-gnu"]
+    run_checked(["musl-gcc", linking, *kernels_headers, Path(__file__).with_name("idler.c"), "-o", tmp_path / "idler"])
+    check_idle_waits(cluster, tmp_path / "idler", tool=tmp_path / "idler")
+
+
+@pytest.fixture(scope="module")
+def new_glibc():
+    """The option that makes a program use Debian 13's glibc, 2.41."""
+    if shutil.which("debootstrap") is None:
+        pytest.skip("needs debootstrap")
+    root = BIN.parent / "trixie"
+    if not (root / "complete").exists():
+        shutil.rmtree(root, ignore_errors=True)
+        run_checked(["debootstrap", "--foreign", "--variant=minbase", "trixie", root], umask=0o022, timeout=600)
+        (root / "complete").touch()
+    libraries = root / "usr/lib/x86_64-linux-gnu"
+    return f"-Wl,--dynamic-linker={libraries}/ld-linux-x86-64.so.2,--disable-new-dtags,-rpath,{libraries}"
+
+
+@pytest.mark.parametrize("jail", ["none", "filter", "interrupt"])
+def test_nor_does_one_in_a_newer_glibc(cluster, tmp_path, new_glibc, jail):
+    run_checked(["gcc", new_glibc, Path(__file__).with_name("idler.c"), "-o", tmp_path / "idler"])
+    check_idle_waits(cluster, tmp_path / "idler", jail, tool=tmp_path / "idler")
+
+
 @pytest.mark.parametrize("version", ["2.17", "2.28", "2.34"])
 def test_nor_does_one_in_an_older_glibc(cluster, tmp_path, version):
     glibc = Glibc(version)
@@ -131,6 +170,10 @@ int main(void) {
   pthread_join(thread, 0);
   return !unwound;
 }"""
+
+
+def test_a_cancelled_wait_unwinds_in_a_newer_glibc(cluster, tmp_path, new_glibc):
+    test_a_cancelled_wait_unwinds_its_callers(cluster, tmp_path, new_glibc)
 
 
 @pytest.mark.parametrize("linking", ["-pie", "-static"])

@@ -7,6 +7,7 @@
 #include <array>
 #include <cstring>
 #include <set>
+#include <utility>
 
 #include "tracer/routes.h"
 
@@ -215,8 +216,9 @@ std::vector<WaitSite> find_waits_in_function(std::string_view code, bool has_one
   if (outline.has_breakpoint) return {};
   std::vector<WaitSite> sites;
   Values values;
-  size_t straight = 0;          // from where there is only one way here, by movable instructions
-  std::optional<size_t> roomy;  // the last instruction that is as long as a jump
+  size_t straight = 0;             // from where there is only one way here, by movable instructions
+  std::optional<size_t> roomy;     // the last instruction that is as long as a jump
+  bool has_pushed_number = false;  // as the last argument of the next function
   decode(code, [&](size_t offset, const Instruction& instruction) {
     if (outline.targets.contains(offset)) {
       values = {};
@@ -231,6 +233,11 @@ std::vector<WaitSite> find_waits_in_function(std::string_view code, bool has_one
         sites.push_back({straight, offset});
       }
     }
+    const ZydisDecodedInstruction& decoded = instruction.decoded;
+    if (decoded.mnemonic == ZYDIS_MNEMONIC_PUSH) has_pushed_number = decoded.raw.imm[0].value.u == SYS_futex;
+    if (decoded.mnemonic == ZYDIS_MNEMONIC_CALL && std::exchange(has_pushed_number, false) &&
+        decoded.raw.imm[0].is_relative != 0 && values[kArgumentRegisters[5]] == FUTEX_BITSET_MATCH_ANY)
+      sites.push_back({offset, offset, std::nullopt, offset + decoded.length + decoded.raw.imm[0].value.s});
     if (!is_movable(instruction)) {
       straight = offset + instruction.decoded.length;
     } else if (instruction.decoded.length >= kJumpSize) {

@@ -27,6 +27,10 @@ struct WaitSite {
   size_t call = 0;
   std::optional<size_t> padding;  // if there is room only for a short jump: five unused bytes in its reach
 
+  // From 2.41, glibc has one function make every call at which a thread can be cancelled. `call` then calls
+  // that.
+  std::optional<size_t> maker;
+
   bool operator==(const WaitSite&) const = default;
 };
 

@@ -131,9 +131,10 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
                 may_have_segments(thread, space) &&
                 (call.number != SYS_sendto || has_segment(thread, call.arguments[1], call.arguments[2]))};
   }
-  if (shim::is_plain_wait(call) && !shim::may_reach_other_nodes(call)) {
-    return {.futex_wait = space != nullptr ? space->may_have_segments(thread)
-                                           : has_segment(thread, call.arguments[0], 1)};
+  if (shim::is_plain_wait(call)) {
+    const bool matters =
+        space != nullptr ? space->may_have_segments(thread) : has_segment(thread, call.arguments[0], 1);
+    return {.before = matters && shim::may_reach_other_nodes(call), .futex_wait = matters};
   }
   switch (call.number) {
     case SYS_read:

@@ -24,7 +24,7 @@ bool lends_memory(const programs::SystemCall& call);
 struct Concern {
   bool before = false;
   bool after = false;       // if has_news() says so
-  bool futex_wait = false;  // for the tracer alone; see FutexWait
+  bool futex_wait = false;  // the tracer makes it, after any visit; see FutexWait
 
   bool any() const { return before || after || futex_wait; }
 };

@@ -125,10 +125,8 @@ long Inspector::verdict(const Request& request) try {
   const os::Fd memory = os::open_proc(thread, "mem", O_RDWR);
   if (ioctl(listener_, SECCOMP_IOCTL_NOTIF_ID_VALID, &request.notice.id) != 0) return shim::kHarmless;
   std::vector<Mapping> all = mappings_of(thread);
-  if (sought == Sought::LibcWaits) {
-    divert_waits(thread, memory, parts_of_libc(thread, all, libc), start);
-    return shim::kHarmless;
-  }
+  if (sought == Sought::LibcWaits)
+    return divert_waits(thread, memory, parts_of_libc(thread, all, libc), start).value_or(shim::kHarmless);
   std::vector<Mapping::File> covered;  // their calls are the shim's business
   for (const Mapping& code : all) {
     if (!code.is_anonymous() && (code.holds(libc) || code.holds(announcer) || code.holds(shim)))

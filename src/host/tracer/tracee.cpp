@@ -217,12 +217,16 @@ void Tracee::on_entry() {
   note_start(call_, at_entry.rip);
   Concern concern = examine(at_entry);
   begin_futex_wait(at_entry, concern.futex_wait);
-  // The shim maps a view that a wait lacks, and the wait begins anew as that visit ends.
-  if (concern.futex_wait && sleep_ && !sleep_->goes_on && sleep_->wait.lacks_view() &&
-      !std::exchange(does_without_view_, false) && !warden::has_own_filter(thread_)) {
-    sleep_.reset();
-    set(at_entry);
-    concern.before = true;
+  // The shim refuses a robust mutex, or maps a view that a wait lacks. The wait begins anew as that visit
+  // ends.
+  if (concern.futex_wait) {
+    concern.before =
+        !(sleep_ && sleep_->goes_on) && !std::exchange(does_without_view_, false) &&
+        (concern.before || (sleep_ && sleep_->wait.lacks_view() && !warden::has_own_filter(thread_)));
+    if (concern.before) {
+      sleep_.reset();
+      set(at_entry);
+    }
   }
   if (concern.before || concern.after) {
     if (stack_ == 0) stack_ = space_->take_stack();

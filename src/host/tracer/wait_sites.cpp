@@ -19,8 +19,11 @@ constexpr std::string_view kFutexNumber = "\xca\0\0\0"sv;
 constexpr std::string_view kJump = "\xe9";
 constexpr std::string_view kShortJump = "\xeb";
 constexpr std::string_view kAddressToRcx = "\x48\x8d\x0d";
+constexpr std::string_view kAddressToR10 = "\x4c\x8d\x15";
+constexpr std::string_view kAddressToR11 = "\x4c\x8d\x1d";
 constexpr char kUnused = '\xcc';
 constexpr uint64_t kCallSize = 2;
+constexpr uint64_t kFunctionCallSize = 5;
 
 // Instructions for one place in the process.
 struct Patch {
@@ -45,11 +48,30 @@ struct Patch {
   bool reaches = true;
 };
 
+// See libc_waits.h. `start` and `code` are those of the site's function.
+Patch detour_for(const WaitSite& site, uint64_t start, const std::string& code, uint64_t room,
+                 uint64_t entries) {
+  Patch detour{room, code.substr(site.from, site.call - site.from)};
+  if (site.maker) {
+    detour.add(kAddressToR10, start + *site.maker)
+        .add(kAddressToR11, start + site.call + kFunctionCallSize)
+        .add(kJump, entries);
+  } else {
+    detour.add(kAddressToRcx, start + site.call + kCallSize).add(kJump, entries + shim::kDetourSize);
+  }
+  const uint64_t caller = start + site.from + 1;  // an unwinder looks at the byte before
+  detour.reaches &= room < entries && detour.bytes.size() <= shim::kDetourSize - sizeof(caller);
+  detour.bytes.resize(shim::kDetourSize - sizeof(caller), kUnused);
+  detour.bytes.append(reinterpret_cast<const char*>(&caller), sizeof(caller));
+  return detour;
+}
+
 }  // namespace
 
-void divert_waits(pid_t thread, const os::Fd& memory, std::span<const Library> libc, uint64_t room) {
-  if (char first = 0; pread(memory.get(), &first, 1, room) != 1 || first != kUnused) return;
-  const uint64_t entry = room + shim::kDetourRoom;
+std::optional<uint64_t> divert_waits(pid_t thread, const os::Fd& memory, std::span<const Library> libc,
+                                     uint64_t room) {
+  if (char first = 0; pread(memory.get(), &first, 1, room) != 1 || first != kUnused) return std::nullopt;
+  const uint64_t entries = room + shim::kDetourRoom;
   std::vector<Code> functions;
   for (const Library& library : libc)
     std::ranges::move(library.functions_with(kFutexNumber), std::back_inserter(functions));
@@ -62,16 +84,15 @@ void divert_waits(pid_t thread, const os::Fd& memory, std::span<const Library> l
     const auto never_returns = [&fatal, base = start](size_t offset) {
       return fatal.contains(base + offset);
     };
-    for (const auto& [from, call, padding] : find_waits_in_function(code, has_one_thread, never_returns)) {
-      Patch detour{room, code.substr(from, call - from)};
-      detour.add(kAddressToRcx, start + call + kCallSize).add(kJump, entry);
-      if (detour.end() > entry || !detour.write(memory) ||
-          !Patch{start + padding.value_or(from)}.add(kJump, detour.start).write(memory))
-        return;
-      if (padding) Patch{start + from}.add<int8_t>(kShortJump, start + *padding).write(memory);
-      room = detour.end();
+    for (const WaitSite& site : find_waits_in_function(code, has_one_thread, never_returns)) {
+      if (!detour_for(site, start, code, room, entries).write(memory) ||
+          !Patch{start + site.padding.value_or(site.from)}.add(kJump, room).write(memory))
+        return start + site.call;
+      if (site.padding) Patch{start + site.from}.add<int8_t>(kShortJump, start + *site.padding).write(memory);
+      room += shim::kDetourSize;
     }
   }
+  return std::nullopt;
 }
 
 }  // namespace keyspan::tracer

@@ -11,6 +11,8 @@ namespace keyspan::tracer {
 // report them, since every pthread_join of every program would then wait for the tracer.
 //
 // `room` is shim::keyspan_wait_detours in the process whose memory this is. A second call does nothing.
-void divert_waits(pid_t thread, const os::Fd& memory, std::span<const Library> libc, uint64_t room);
+// Returns the address of a call that could not be led there, such as one that is over 2 GB away.
+std::optional<uint64_t> divert_waits(pid_t thread, const os::Fd& memory, std::span<const Library> libc,
+                                     uint64_t room);
 
 }  // namespace keyspan::tracer

@@ -66,8 +66,7 @@ void FutexWatch::on_readable(pages::SegmentId segment, pages::PageIndex page) {
     fetches_.emplace(wiring_.now() + kLongestPatience, found->first);
   const size_t woken = absl::erase_if(watched.words, [&](const auto& entry) {
     const auto [offset, expected] = entry.first;
-    uint32_t value = 0;
-    file.read(offset, sizeof(value), &value);
+    const uint32_t value = word_at({segment, offset});
     if (value != expected) file.wake_futex(offset);
     return value != expected;
   });
@@ -249,8 +248,17 @@ void FutexWatch::note_sleeper(const Place& place, uint32_t expected) {
   const auto [segment, offset] = place;
   const PageKey key{segment, offset / kPageSize};
   Page& page = pages_[key];
-  const bool is_new = page.words.insert_or_assign({offset, expected}, search_).second;
-  if ((is_new || !wiring_.cache->right(segment, key.second)) && start_fetching(segment, page)) fetch(key);
+  const uint64_t last_found = std::exchange(page.words[{offset, expected}], search_);
+  // Even a page that has stayed here is compared: a waker can be killed while it offers other nodes a turn.
+  const bool is_due = last_found == 0 || !wiring_.cache->right(segment, key.second) ||
+                      (last_found != search_ && word_at(place) != expected);
+  if (is_due && start_fetching(segment, page)) fetch(key);
+}
+
+uint32_t FutexWatch::word_at(const Place& place) const {
+  uint32_t value = 0;
+  segments_.file(place.segment).read(place.offset, sizeof(value), &value);
+  return value;
 }
 
 void FutexWatch::finish_search() {

@@ -85,6 +85,7 @@ class FutexWatch {
   void examine(AddressSpaceId id);
   void examine(AddressSpaceId id, pid_t thread);
   void note_sleeper(const Place& place, uint32_t expected);
+  uint32_t word_at(const Place& place) const;
   void refresh_residents();
   void finish_search();
   bool start_fetching(pages::SegmentId segment, Page& page);

@@ -1,5 +1,7 @@
 #include "pager/remote_exec/code_reader.h"
 
+#include <linux/rseq.h>
+
 #include <array>
 #include <csignal>
 
@@ -74,19 +76,29 @@ bool CodeReader::stores_soon(Space& space, HostThread host, uint64_t address) {
          is_writable(files.mappings, address);
 }
 
+// The kernel restarts a restartable sequence in which its thread has slept, so no shard may finish it.
+bool CodeReader::may_be_in_sequence(Space& space, Files& files, const SleepingThread& thread) {
+  if (thread.rseq_start == 0) return false;
+  const uint64_t pointer = thread.rseq_start + offsetof(rseq, rseq_cs);
+  return read_memory(space, files, {pointer, pointer + sizeof(uint64_t)}) != std::string(sizeof(uint64_t), 0);
+}
+
 std::optional<CodeReader::Reading> CodeReader::read(Space& space, HostThread host, const Mapping& mapping,
                                                     uint64_t address) {
   Files& files = files_of(space.id(), host);
-  const std::optional<SleepingThread> thread = files.registers.read();
-  if (!thread || (thread->users != 1 && thread->is_addressee != 0)) return std::nullopt;
+  const std::optional<SleepingThread> thread = files.registers.read_fully(address);
+  if (!thread || thread->in_call != 0 || (thread->users != 1 && thread->is_addressee != 0))
+    return std::nullopt;
+  const KernelMapping page = files.mappings.at(address).value_or(KernelMapping{});
+  if (page.readable == 0 || page.protection_key != 0 || may_be_in_sequence(space, files, *thread))
+    return std::nullopt;
   const uint64_t rip = thread->rip;
   x86::ahead::Span around{rip - kBytesBefore, rip + kBytesAfter};
   const std::string bytes = read_code(space, files, around, rip);
   if (bytes.empty()) return std::nullopt;  // the read failed or is late
   const x86::Code code{around.start, bytes};
   auto translation = translate(code, rip, !mapping.read_only);
-  if (x86::stores(translation->program) && !is_writable(files.mappings, address))
-    translation = translate(code, rip, false);
+  if (x86::stores(translation->program) && page.writable == 0) translation = translate(code, rip, false);
   if (translation->program.empty()) return std::nullopt;
   return Reading{rip, std::move(translation), thread->users != 1};
 }
@@ -97,6 +109,9 @@ bool CodeReader::add_own_words(Space& space, HostThread host, const Reading& rea
                                pages::RemoteExecution& execution) {
   Files& files = files_of(space.id(), host);
   const bool uses_variables = !reading.translation->fences || x86::has_loop(execution.program);
+  // A sibling's membarrier is a fence at any point, so no load may be made ahead of a plain store.
+  const bool may_pass_barrier =
+      reading.has_siblings && !reading.translation->fences && x86::stores(execution.program);
   KernelMapping mapping{};
   for (const uint8_t number : reading.translation->fixed_loads) {
     const x86::Instruction& load = reading.translation->program[number];
@@ -107,8 +122,10 @@ bool CodeReader::add_own_words(Space& space, HostThread host, const Reading& rea
       mapping = files.mappings.at(place).value_or(KernelMapping{});
     const bool is_static =
         load.base == x86::kNone && load.index == x86::kNone && space.layout().find(place) == nullptr;
-    const bool is_own = mapping.shared == 0 && (mapping.inode == 0 || is_static);
-    if (end > mapping.end || mapping.readable == 0 || !is_own || (mapping.writable != 0 && !uses_variables))
+    const bool is_own =
+        mapping.shared == 0 && mapping.protection_key == 0 && (mapping.inode == 0 || is_static);
+    if (end > mapping.end || mapping.readable == 0 || !is_own ||
+        (mapping.writable != 0 && (!uses_variables || may_pass_barrier)))
       continue;
     auto& words = mapping.writable != 0 ? execution.variables : execution.registers.constants;
     if (words.size() == x86::kMaxConstants ||

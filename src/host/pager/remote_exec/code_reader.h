@@ -69,6 +69,7 @@ class CodeReader {
   };
 
   static std::string read_memory(Space& space, Files& files, x86::ahead::Span span);
+  static bool may_be_in_sequence(Space& space, Files& files, const SleepingThread& thread);
   static std::string read_code(Space& space, Files& files, x86::ahead::Span& span, uint64_t rip);
   Files& files_of(AddressSpaceId space, HostThread host);
 

@@ -1,7 +1,10 @@
 #include "shim/locks/futexes.h"
 
+#include <gnu/libc-version.h>
+
 #include <algorithm>
 #include <ctime>
+#include <string_view>
 
 #include "shim/locks/turns.h"
 #include "shim/memory/segment_door.h"
@@ -11,6 +14,7 @@
 #include "shim/runtime/own_memory.h"
 #include "shim/runtime/process_lock.h"
 #include "shim/runtime/questions.h"
+#include "shim/signals/cancellation.h"
 #include "shim/signals/signals_blocked.h"
 
 namespace keyspan::shim {
@@ -53,14 +57,15 @@ std::optional<long> refuse_if(bool refused) {
 }
 
 // Makes the call on the word's view, or on the word itself if it has none.
-long call_on_view(uintptr_t word, long operation, long value, long timeout, long bits) {
+long call_on_view(uintptr_t word, long operation, long value, long timeout, long bits,
+                  CallMaker make = make_plainly) {
   for (int tries = 0; tries < kTriesOnView; ++tries) {
     const uintptr_t view = view_of_word(word);
     if (view == 0) break;
-    const long result = raw(SYS_futex, view, operation, value, timeout, 0, bits);
+    const long result = make(view, operation, value, timeout, 0, bits, SYS_futex);
     if (result != -EFAULT) return result;
   }
-  return raw(SYS_futex, word, operation, value, timeout, 0, bits);
+  return make(word, operation, value, timeout, 0, bits, SYS_futex);
 }
 
 // Without a descriptor to ask with, or in a chroot, sleepers elsewhere still wake if the word has changed.
@@ -79,7 +84,7 @@ long offer_turn(uintptr_t word, uint32_t bits) {
   constexpr int64_t kLongestPause = 200'000'000;
   if (!turns.is_due(coarse_nanoseconds())) return 0;
   turns.rest(coarse_nanoseconds(), 0);
-  if (has_own_filter()) return 0;
+  if (has_own_filter() || would_redirect_signals()) return 0;
   const SignalsBlocked blocked{SignalsBlocked::OnlyHandled()};
   const auto value = [&] {
     uint32_t now = 0;
@@ -103,29 +108,65 @@ long wake(uintptr_t word, int count, uint32_t bits) {
   return failed(here) || here == count ? here : here + wake_elsewhere(word, count - here, bits);
 }
 
-}  // namespace
+// A wait that is over at once. It gives -EAGAIN if the word has another value.
+long compare(uintptr_t word, long value, long bits) {
+  const timespec past{};
+  return call_on_view(word, FUTEX_WAIT_BITSET, value, reinterpret_cast<long>(&past), bits);
+}
 
-std::optional<long> segment_futex_wait(const programs::SystemCall& call) {
+bool is_segment_wait(const programs::SystemCall& call) {
+  return is_plain_wait(call) && is_in_segment(call.arguments[0]);
+}
+
+long wait(const programs::SystemCall& call, CallMaker make) {
   const auto& [word, operation, expected, timeout, unused, bits] = call.arguments;
-  if (!is_plain_wait(call) || !is_in_segment(word)) return std::nullopt;
   const int64_t start = coarse_nanoseconds();
-  const long result = call_on_view(word, operation, expected, timeout, bits);
+  const long result = call_on_view(word, operation, expected, timeout, bits, make);
   turns.on_sleep(coarse_nanoseconds() - start);
   if (result != -ETIMEDOUT) return result;
-  // Another node's wake-up may still be on its way. A wait that is over at once compares the word again.
-  const timespec past{};
-  const long again = call_on_view(word, FUTEX_WAIT_BITSET, expected, reinterpret_cast<long>(&past),
-                                  static_cast<int>(operation) == FUTEX_WAIT ? FUTEX_BITSET_MATCH_ANY : bits);
+  // Another node's wake-up may still be on its way.
+  const long again =
+      compare(word, expected, static_cast<int>(operation) == FUTEX_WAIT ? FUTEX_BITSET_MATCH_ANY : bits);
   return again == 0 || again == -EAGAIN ? 0 : result;
 }
 
-long libc_futex(const programs::SystemCall& call) {
-  if (const std::optional<long> result = segment_futex_wait(call)) return *result;
+// A semaphore sleeps on 0. From glibc 2.21, the third word of a shared one is 128.
+bool may_be_semaphore(uintptr_t word, uint32_t expected) {
+  constexpr long kShared = 128;
+  return expected == 0 && (std::string_view(gnu_get_libc_version()) < "2.21" ||
+                           compare(word + 2 * sizeof(uint32_t), kShared, FUTEX_BITSET_MATCH_ANY) != -EAGAIN);
+}
+
+// Of libc's waits, a handler ends only a semaphore's. For any other, libc would store to the lock and sleep
+// again, which puts its page at risk. A length of time cannot be used twice, as a deadline can.
+bool outlasts_handlers(const programs::SystemCall& call) {
+  const auto& [word, operation, expected, timeout, unused, bits] = call.arguments;
+  return (timeout == 0 || static_cast<int>(operation) != FUTEX_WAIT) && !may_be_semaphore(word, expected);
+}
+
+}  // namespace
+
+long make_plainly(long a, long b, long c, long d, long e, long f, long number) {
+  return raw(number, a, b, c, d, e, f);
+}
+
+std::optional<long> segment_futex_wait(const programs::SystemCall& call) {
+  return is_segment_wait(call) ? std::optional(wait(call, make_plainly)) : std::nullopt;
+}
+
+long libc_futex(const programs::SystemCall& call, CallMaker make) {
   const auto& [word, operation, count, d, e, f] = call.arguments;
+  const LibcsOwnCall own((operation & FUTEX_CMD_MASK) != FUTEX_WAKE);
+  if (is_segment_wait(call)) {
+    for (;;) {
+      const long result = wait(call, make);
+      if (result != -EINTR || !outlasts_handlers(call)) return result;
+    }
+  }
   if (call.number == SYS_futex && static_cast<int>(operation) == FUTEX_WAKE && static_cast<int>(count) == 1 &&
       is_in_segment(word))
     offer_turn(word, FUTEX_BITSET_MATCH_ANY);
-  return raw(call.number, word, operation, count, d, e, f);
+  return make(word, operation, count, d, e, f, call.number);
 }
 
 std::optional<long> segment_futex(const programs::SystemCall& call) {

@@ -45,7 +45,11 @@ std::optional<long> segment_futex(const programs::SystemCall& call);
 // The same for a wait that segment_futex() has left. It makes only futex calls, so any sandbox allows it.
 std::optional<long> segment_futex_wait(const programs::SystemCall& call);
 
+// Makes a system call, and returns its value or -errno. This is the form of glibc's own function for that.
+using CallMaker = long (*)(long a, long b, long c, long d, long e, long f, long number);
+long make_plainly(long a, long b, long c, long d, long e, long f, long number);
+
 // Makes one of the shared libc's own calls; see libc_waits.h.
-long libc_futex(const programs::SystemCall& call);
+long libc_futex(const programs::SystemCall& call, CallMaker make);
 
 }  // namespace keyspan::shim

@@ -2,16 +2,27 @@
 
 #include "shim/locks/futexes.h"
 
-static_assert(keyspan::shim::kDetourRoom == 6144);
+static_assert(keyspan::shim::kDetourSize == 128 && keyspan::shim::kDetourRoom == 32768);
 
-// It keeps what a system call keeps: the red zone, and every register but rax, rcx and r11. To an unwinder it
-// looks like a call from libc, so a waiting thread can be cancelled.
+// The second entry keeps what a system call keeps: the red zone, and every register but rax, rcx and r11. To
+// an unwinder it looks like a call from libc, so a waiting thread can be cancelled.
 asm(R"(
   .pushsection .text.keyspan_wait_detours, "ax"
   .globl keyspan_wait_detours
   .hidden keyspan_wait_detours
+  .balign 128
 keyspan_wait_detours:
-  .skip 6144, 0xcc
+  .cfi_startproc
+  .cfi_def_cfa_offset 0
+  .cfi_escape 0x10, 16, 7, 0x80, 0, 0x08, 127, 0x21, 0x37, 0x1c  # the caller's rip is at (rip | 127) - 7
+  .skip 32768, 0xcc
+  .cfi_register %rip, %r11
+  mov %r10, (%rsp)
+  push %r11
+  .cfi_adjust_cfa_offset 8
+  jmp keyspan_make_cancellable_futex
+  .cfi_endproc
+  .balign 128, 0xcc
 keyspan_libc_futex:
   .cfi_startproc
   .cfi_def_cfa_offset 0
@@ -61,7 +72,12 @@ keyspan_libc_futex:
 namespace keyspan::shim {
 
 extern "C" [[gnu::used]] long keyspan_make_libc_futex(const programs::SystemCall& call) {
-  return libc_futex(call);
+  return libc_futex(call, make_plainly);
+}
+
+extern "C" [[gnu::used]] long keyspan_make_cancellable_futex(long a, long b, long c, long d, long e, long f,
+                                                             CallMaker make) {
+  return libc_futex({SYS_futex, {a, b, c, d, e, f}}, make);
 }
 
 }  // namespace keyspan::shim

@@ -29,15 +29,18 @@ constinit std::atomic<bool> sought_stats = false;
 constinit std::atomic<bool> followed = false;
 constinit std::atomic<uint64_t> placed = 0;
 
-void inspect(uintptr_t start, uint64_t length, void (*hook)() = nullptr) {
-  if (followed) return;
-  const SignalsBlocked blocked;
-  long verdict =
-      persist(kInspectCall, start, length, &gnu_get_libc_version, _r_debug.r_brk, hook, Sought::SegmentCalls);
+void act_on(long verdict) {
   if (verdict > kFollowed) verdict = persist(kFollowCall, verdict);
   if (verdict == -ENOTSUP) die("so this program cannot use shared memory under a debugger");
   if (failed(verdict)) warn("keyspan-tracer does not answer; inline system calls on segments will be missed");
   if (verdict != kHarmless) followed = true;
+}
+
+void inspect(uintptr_t start, uint64_t length, void (*hook)() = nullptr) {
+  if (followed) return;
+  const SignalsBlocked blocked;
+  act_on(persist(kInspectCall, start, length, &gnu_get_libc_version, _r_debug.r_brk, hook,
+                 Sought::SegmentCalls));
 }
 
 // The loader calls it, under its lock, as a change starts and ends. A new library has not run by then.
@@ -67,7 +70,7 @@ void inspect_all_code() {
   inspect(0, kAllMemory, on_libraries_changed);
   if (_r_debug.r_brk != 0) {  // the resident shim has no loader, and the tracer sees its program's waits
     const SignalsBlocked blocked;
-    persist(kInspectCall, &keyspan_wait_detours, 0, &gnu_get_libc_version, 0, 0, Sought::LibcWaits);
+    act_on(persist(kInspectCall, &keyspan_wait_detours, 0, &gnu_get_libc_version, 0, 0, Sought::LibcWaits));
   }
   inspected = true;
 }

@@ -16,6 +16,7 @@ extern "C" {
 // There is no loader, and no shared libc.
 r_debug no_loader asm("_r_debug");
 const char* gnu_get_libc_version() { return ""; }
+void pthread_testcancel() {}
 
 // From the environment that the program started with. Only the start of the value is given.
 char* getenv(const char* name) {

@@ -22,7 +22,7 @@ KS_NEXT(pthread_cancel, int(pthread_t))
 KS_NEXT(pthread_create, int(pthread_t*, const pthread_attr_t*, void* (*)(void*), void*))
 KS_NEXT(pthread_join, int(pthread_t, void**))
 
-constinit thread_local volatile Stage stage = Stage::Outside;
+constinit thread_local std::atomic<Stage> stage = Stage::Outside;
 constinit std::atomic<uintptr_t> libcs_handler = 0;
 
 // The stage alone does not tell, since a handler may be running, or may have jumped out of the call.
@@ -87,6 +87,12 @@ long CancellationPoint::leave(long result) const {
   if (result == -EINTR) pthread_testcancel();
   return result;
 }
+
+LibcsOwnCall::LibcsOwnCall(bool sleeps) : outer_(stage.exchange(Stage::Outside)) {
+  if (sleeps && outer_ == Stage::Cancelled) pthread_testcancel();  // the guard deferred it on the way here
+}
+
+LibcsOwnCall::~LibcsOwnCall() { stage = outer_; }
 
 // Old runtimes take a weak reference to this name for the sign of libpthread, so it has versions.
 asm(".symver keyspan_pthread_cancel, pthread_cancel@GLIBC_2.2.5");

@@ -23,4 +23,16 @@ class CancellationPoint {
   int type_ = 0;
 };
 
+// While it lives, the shim's code runs for one of libc's own calls, where a cancellation is not deferred,
+// though a handler may have jumped out of the thread's last CancellationPoint.
+class LibcsOwnCall {
+ public:
+  explicit LibcsOwnCall(bool sleeps);
+  LibcsOwnCall(const LibcsOwnCall&) = delete;
+  ~LibcsOwnCall();
+
+ private:
+  CancellationPoint::Stage outer_;
+};
+
 }  // namespace keyspan::shim

@@ -90,6 +90,13 @@ SignalsBlocked::SignalsBlocked() {
 
 SignalsBlocked::SignalsBlocked(OnlyHandled) : before_(block(~without_handler(open_under(block(0))))) {}
 
+bool would_redirect_signals() {
+  if (is_single_threaded() || raw(SYS_gettid) != raw(SYS_getpid)) return false;
+  const SignalSet real_time = ~(signal_bit(__SIGRTMIN) - 1);
+  const SignalSet open = (kSentToProcesses | real_time) & ~(block(0) | kSignOfCall);
+  return without_handler(open) != open;
+}
+
 void unblock_unhandled(SignalSet program_mask) {
   change_mask(SIG_UNBLOCK, without_handler(open_under(program_mask)));
 }

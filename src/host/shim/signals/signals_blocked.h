@@ -49,6 +49,9 @@ class SignalsBlocked {
   SignalSet before_ = 0;
 };
 
+// Whether a handler that is due in this thread would run in another, if this one blocked its signal.
+bool would_redirect_signals();
+
 // For a thread whose signals the tracer has blocked: lets those through that have no handler.
 void unblock_unhandled(SignalSet program_mask);
 
