@@ -549,3 +549,39 @@ int main(int count, char** words) {
             assert select.select([user.stdout], [], [], 30)[0] and user.stdout.readline() == "absent\n"
         finally:
             alone.drill("resume", 0)
+
+
+def test_a_segment_is_its_nodes_own_after_a_restart(key, name):
+    actions = [f"attach:{key}", f"memory:{name}", "mutex"]
+    with LocalCluster(nodes=3) as cluster:
+        assert answers(cluster, 2, *actions) == ["0"] * 3
+        cluster.drill("restart", 2)
+        eventually(lambda: cluster.run(2, ["true"], check=False).returncode == 0)
+        assert answers(cluster, 2, *actions) == ["0"] * 3
+        assert REFUSAL in cluster.run(1, [USER, *actions], check=False).stderr
+
+
+def test_a_spread_workers_segment_is_that_of_the_node_where_it_runs(cluster, key, name):
+    actions = [f"attach:{key}", f"memory:{name}", "mutex"]
+    spread = ["--node", 0, "--spread", USER.name, "--nodes", "node2", "--", "sh", "-c", '"$@"; exit $?', "sh"]
+    done = cluster.keyspan("run", *spread, USER, *actions, stdin=subprocess.DEVNULL)
+    assert done.stdout.split() == answers(cluster, 2, *actions) == ["0"] * 3
+    assert REFUSAL in cluster.run(0, [USER, *actions], check=False).stderr
+
+
+@pytest.fixture(scope="module")
+def left_held():
+    """A cluster in which a machine that has gone held the semaphores /a and /b."""
+    with LocalCluster(nodes=3) as cluster:
+        answers(cluster, 2, "open:/a:c:0600:1", "try", "open:/b:c:0600:1", "try")
+        cluster.drill("crash", 2)
+        yield cluster
+
+
+def test_a_semaphore_that_a_dead_machine_left_held_earns_a_message(left_held):
+    assert "remove this file under `keyspan run`: /dev/shm/sem.a" in left_held.run(0, [USER, "open:/a:-"]).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: cleanup-misses-named-lock")
+def test_a_listing_has_the_names_of_other_machines(left_held):
+    assert "sem.b" in left_held.run(1, ["ls", "/dev/shm"]).stdout.split()

@@ -37,25 +37,32 @@ struct Credentials {
   KeySpaceId space = kDefaultSpace;  // no object of another exists for this caller
   std::optional<uint32_t> fs_gid;    // if it is not `gid`; permissions then go by it
 
+  // These count only for a named semaphore, which stands for a file.
+  std::optional<uint32_t> fs_uid;  // if it is not `uid`
+  bool cap_dac_override = false;
+  bool cap_fowner = false;
+
   auto operator<=>(const Credentials&) const = default;
 
   // Every call carries these, so the flags share a byte.
   template <class Archive>
   void save(Archive& out) const {
     const uint8_t flags = cap_ipc_owner | cap_ipc_lock << 1 | cap_sys_admin << 2 | cap_sys_resource << 3 |
-                          may_lock_memory << 4 | fs_gid.has_value() << 5;
+                          may_lock_memory << 4 | cap_dac_override << 5 | cap_fowner << 6 |
+                          (fs_uid || fs_gid) << 7;
     out(uid, gid, groups, space, flags);
-    if (fs_gid) out(*fs_gid);
+    if (fs_uid || fs_gid) out(fs_uid, fs_gid);
   }
   template <class Archive>
   void load(Archive& in) {
     uint8_t flags = 0;
     in(uid, gid, groups, space, flags);
-    for (bool* flag : {&cap_ipc_owner, &cap_ipc_lock, &cap_sys_admin, &cap_sys_resource, &may_lock_memory}) {
+    for (bool* flag : {&cap_ipc_owner, &cap_ipc_lock, &cap_sys_admin, &cap_sys_resource, &may_lock_memory,
+                       &cap_dac_override, &cap_fowner}) {
       *flag = (flags & 1) != 0;
       flags >>= 1;
     }
-    if ((flags & 1) != 0) in(fs_gid.emplace());
+    if ((flags & 1) != 0) in(fs_uid, fs_gid);
   }
 };
 

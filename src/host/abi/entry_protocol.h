@@ -26,6 +26,12 @@ inline constexpr char kEntrySocket[] = "entry.sock";
 inline constexpr char kLimitsDirectory[] = "limits";       // stand-ins for files of /proc/sys/kernel
 inline constexpr char kSpacesLimits[] = "private/limits";  // has such a folder for each named space in use
 
+// Has the files that `keyspan run` mounts in /proc, under the same names, for a program that mounts another.
+inline constexpr char kIpcView[] = "ipc";
+inline constexpr char kIpcViewPath[] = "/run/keyspan/ipc/";
+inline constexpr char kProcListings[] = "sysvipc";
+inline constexpr char kProcLimits[] = "sys/kernel";
+
 // Copies of /proc/PID for other nodes' processes. Each belongs to its process's user, who must not change it,
 // so the source is in a folder that only root can enter, and programs see a read-only mount.
 inline constexpr char kMirrorSource[] = "private/proc";

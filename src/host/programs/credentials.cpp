@@ -66,7 +66,11 @@ Rights rights_of(pid_t host_tid, const proc::Status& status) {
                           .cap_sys_admin = has(CAP_SYS_ADMIN),
                           .cap_sys_resource = has(CAP_SYS_RESOURCE),
                           .fs_gid = status.fs_gid != status.effective_gid ? std::optional(status.fs_gid)
-                                                                          : std::nullopt},
+                                                                          : std::nullopt,
+                          .fs_uid = status.fs_uid != status.effective_uid ? std::optional(status.fs_uid)
+                                                                          : std::nullopt,
+                          .cap_dac_override = has(CAP_DAC_OVERRIDE),
+                          .cap_fowner = has(CAP_FOWNER)},
           .real_uid = status.real_uid,
           .cap_kill = has(CAP_KILL),
           .has_user_namespace = !counts};
@@ -78,7 +82,7 @@ Rights rights_of(pid_t host_tid, const proc::Status& status, const Peer& peer, u
   if (peer.ids.uid != 0 && has_more && proc::gained_privileges(host_tid) &&
       !is_proof_of_exec(host_tid, image)) {
     then.capabilities = 0;
-    then.real_uid = peer.ids.uid;
+    then.real_uid = then.fs_uid = peer.ids.uid;
   }
   return rights_of(host_tid, then);
 }

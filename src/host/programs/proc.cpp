@@ -75,7 +75,7 @@ std::optional<Status> status(pid_t tid) {
   const auto uids = numbers<uint32_t>(field("\nUid:"));
   const auto gids = numbers<uint32_t>(field("\nGid:"));
   const auto groups = numbers<pid_t>(field("\nNSpgid:"));
-  if (pids.empty() || groups.empty() || tids.empty() || uids.size() < 2 || gids.size() < 4)
+  if (pids.empty() || groups.empty() || tids.empty() || uids.size() < 4 || gids.size() < 4)
     return std::nullopt;
   Status status{.host_pid = pids.front(),
                 .pid = pids.back(),
@@ -84,6 +84,7 @@ std::optional<Status> status(pid_t tid) {
                 .real_uid = uids[0],
                 .effective_uid = uids[1],
                 .effective_gid = gids[1],
+                .fs_uid = uids[3],
                 .fs_gid = gids[3],
                 .groups = numbers<uint32_t>(field("\nGroups:")),
                 .stopped = !field("\nState:\tT").empty()};

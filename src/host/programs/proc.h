@@ -21,6 +21,7 @@ struct Status {
   uint32_t real_uid = 0;
   uint32_t effective_uid = 0;
   uint32_t effective_gid = 0;
+  uint32_t fs_uid = 0;
   uint32_t fs_gid = 0;
   std::vector<uint32_t> groups;
   uint64_t capabilities = 0;  // effective, in the thread's own user namespace

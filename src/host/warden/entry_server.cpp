@@ -45,6 +45,7 @@ EntryServer::EntryServer(os::EventLoop& loop, const fs::path& run_dir, Control& 
   fs::permissions(mirror.parent_path(), fs::perms::owner_all);
   fs::permissions(mirror, fs::perms{0755});
   fs::create_directory(run_dir / kMirrorDirectory);
+  for (const char* folder : {kProcListings, kProcLimits}) fs::create_directories(run_dir / kIpcView / folder);
 
   listener_ = os::listen_unix(socket_path_, SOCK_SEQPACKET, 0600);
   // Edge-triggered, so that running out of descriptors does not make the loop spin.

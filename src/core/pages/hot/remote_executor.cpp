@@ -25,8 +25,9 @@ RemoteExecutor::RemoteExecutor(const Settings& settings, const CacheOptions& opt
       stats_(stats) {}
 
 // A shard declines an execution unless it has answered the node lately.
-bool RemoteExecutor::is_in_short_section(const Fault& fault) const {
-  if (!options_.pin || !fault.may_exec_remotely || !sections_.should_visit(fault)) return false;
+bool RemoteExecutor::may_visit_unpinned(const Fault& fault) const {
+  if (!options_.pin || !fault.may_exec_remotely || !(fault.may_be_in_vain || sections_.should_visit(fault)))
+    return false;
   const auto heard = heard_.find(home_of(fault));
   return heard != heard_.end() && clock_.now() - heard->second.at < kLongestExecution * 3 / 4;
 }
@@ -39,6 +40,7 @@ bool RemoteExecutor::choose(Fault& fault) {
   const Holding* holding = holdings_.find(ExtentId::of(fault.segment, fault.page));
   const unsigned place = place_of(fault.page);
   if (holding != nullptr && holding->allowing(fault.access).has(place)) return false;
+  if (fault.may_be_in_vain) return true;
   if (!pins_.has(fault)) return holding == nullptr || !holding->asked().has(place);
   const bool walks = walks_.on_fault(fault, now);
   if (pins_.take_copy(fault)) {
@@ -62,7 +64,7 @@ bool RemoteExecutor::divert(Fault& fault) {
   const bool visits = choose(fault);
   if (!pins_.has(fault)) sections_.on_fault(fault, visits);
   if (!visits) return false;
-  fault.must_be_brief = !pins_.has(fault);
+  fault.must_be_brief = !pins_.has(fault) && !fault.may_be_in_vain;
   ++stats_.faults;
   memory_.begin_remote_exec(fault);
   return true;

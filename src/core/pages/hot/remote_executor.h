@@ -19,7 +19,7 @@ class RemoteExecutor {
 
   // Whether a remote execution begins. If not, `fault` says whether one may once the shard has been asked.
   bool divert(Fault& fault);
-  bool may_divert(const Fault& fault) const { return pins_.has(fault) || is_in_short_section(fault); }
+  bool may_divert(const Fault& fault) const { return pins_.has(fault) || may_visit_unpinned(fault); }
 
   ShortSections& sections() { return sections_; }
 
@@ -47,7 +47,7 @@ class RemoteExecutor {
     Time at;
   };
 
-  bool is_in_short_section(const Fault& fault) const;
+  bool may_visit_unpinned(const Fault& fault) const;
   bool choose(Fault& fault);
   ShardId home_of(const Fault& fault) const;
   Pace& pace_of(const Fault& fault);

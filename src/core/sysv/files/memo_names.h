@@ -8,7 +8,15 @@
 namespace keyspan::sysv {
 
 // Keeps the names of different facts apart.
-enum class Topic : uint64_t { PathsKey = 1, FilesKey, KeysFile, MappedPath, SemaphoreLink, KeysLastUse };
+enum class Topic : uint64_t {
+  PathsKey = 1,
+  FilesKey,
+  KeysFile,
+  MappedPath,
+  SemaphoreLink,
+  KeysLastUse,
+  PathsLastDevice
+};
 
 // Never 0.
 template <class... Parts>

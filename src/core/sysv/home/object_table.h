@@ -471,9 +471,10 @@ class ObjectTable {
       KS_PROBE("sysv: a call expires");
       return context.tell(call.from, call.id, Expired{context.step.wall});
     }
+    const uint32_t mode = entry.object.header.mode;
+    const bool is_named = (mode & kNamedSemaphore) != 0;
+    if (is_named) call.subject.credentials = for_files(std::move(call.subject.credentials));
     if (const auto* control = std::get_if<Control>(&call.request)) {
-      const uint32_t mode = entry.object.header.mode;
-      const bool is_named = (mode & kNamedSemaphore) != 0;
       if (is_named && stat_by_slot(*control) != StatBySlot::No) return context.reply(call, -EINVAL);
       if (control->command == IPC_STAT || stat_by_slot(*control) != StatBySlot::No) {
         return answer_stat(entry.object, call, stat_by_slot(*control), context);

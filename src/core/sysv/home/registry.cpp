@@ -148,8 +148,9 @@ void Registry::ask_permit(Call call, const StepContext& context) {
 
 int32_t Registry::create(const Call& call, const Objects& objects, const StepContext& context) {
   const Get& get = get_of(call);
-  const Credentials& who = call.subject.credentials;
   const uint32_t mode = get.flags & (get.kind == Kind::Segment ? kAccessBits | kNamedSemaphore : kAccessBits);
+  const Credentials who =
+      (mode & kNamedSemaphore) != 0 ? for_files(call.subject.credentials) : call.subject.credentials;
   const int32_t id = objects.create(
       {get.key, 0, who.uid, who.gid, who.uid, who.gid, mode, context.now(), 0, who.space}, call);
   if (id >= 0) add({get.key, id}, objects.slot(id), cost_of(get));

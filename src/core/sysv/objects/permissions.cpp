@@ -24,6 +24,15 @@ bool owns(const Header& object, const Credentials& who) {
   return who.uid == object.uid || who.uid == object.cuid;
 }
 
+// Root owns /dev/shm, and so may remove any file there.
+Credentials for_files(Credentials who) {
+  who.uid = who.fs_uid.value_or(who.uid);
+  who.gid = who.fs_gid.value_or(who.gid);
+  who.cap_ipc_owner = who.cap_dac_override;
+  who.cap_sys_admin = who.cap_fowner || who.uid == 0;
+  return who;
+}
+
 bool set_permissions(Header& object, const ipc_perm& wanted, int64_t now) {
   if (wanted.uid == UINT32_MAX || wanted.gid == UINT32_MAX) return false;
   object.uid = wanted.uid;

@@ -17,6 +17,9 @@ bool permits(const Header& object, const Credentials& who, uint32_t wanted);
 bool in_group(const Credentials& who, uint32_t gid);
 bool owns(const Header& object, const Credentials& who);
 
+// The caller as a file in /dev/shm would judge it, in System V's terms.
+Credentials for_files(Credentials who);
+
 // IPC_SET's common part. False, with nothing changed, if it names an invalid user or group.
 bool set_permissions(Header& object, const ipc_perm& wanted, int64_t now);
 

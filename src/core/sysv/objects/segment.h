@@ -14,7 +14,8 @@ class Segment {
   static constexpr Kind kKind = Kind::Segment;
 
   Segment() = default;
-  Segment(const SegmentInfo& info, int32_t creator) : status_{.info = info, .cpid = creator} {}
+  Segment(const SegmentInfo& info, int32_t creator, NodeId maker)
+      : status_{.info = info, .cpid = creator}, maker_(maker) {}
   explicit Segment(const SegmentStatus& restored) : status_(restored) {}
 
   uint64_t size() const { return status_.info.size; }
@@ -56,7 +57,7 @@ class Segment {
 
   Header header;
 
-  KS_FIELDS(header, status_, mappings_, times_, changed_at_, forked_at_)
+  KS_FIELDS(header, status_, maker_, mappings_, times_, changed_at_, forked_at_)
 
  private:
   void add(const Origin& origin, int64_t change);
@@ -64,6 +65,7 @@ class Segment {
   int lock(const Control& control, const Credentials& who);
 
   SegmentStatus status_;
+  NodeId maker_ = kNoNode;                     // of a restored one, the first node to attach it
   absl::btree_map<Origin, int64_t> mappings_;  // all positive
   AttachTimes times_;
   Ticket changed_at_ = 0;

@@ -86,8 +86,10 @@ void mount_node_view(const Admission& admission) {
 
   os::must(mount("proc", "/proc", "proc", kInert, privacy_options().c_str()), "cannot mount /proc");
   mount_listings(node / warden::kListingsSocket);
-  for (const fs::directory_entry& limit :
-       fs::directory_iterator(warden::limits_folder(node, admission.space)))
+  const fs::path limits = warden::limits_folder(node, admission.space);
+  bind_read_only("/proc/sysvipc", node / warden::kIpcView / warden::kProcListings);
+  bind_read_only(limits, node / warden::kIpcView / warden::kProcLimits);
+  for (const fs::directory_entry& limit : fs::directory_iterator(limits))
     bind_read_only(limit, "/proc/sys/kernel" / limit.path().filename());
   // Writing these would have no effect on the cluster's objects.
   for (const char* name : {"shm_rmid_forced", "sem_next_id", "msg_next_id", "shm_next_id"}) {

@@ -1,5 +1,6 @@
 #include "pager/faults/node_memory.h"
 
+#include <absl/hash/hash.h>
 #include <fmt/format.h>
 
 #include <csignal>
@@ -38,7 +39,21 @@ AddressSpaceId space_of(uint64_t cookie) { return AddressSpaceId{cookie >> kPage
 
 }  // namespace
 
-void NodeMemory::on_trap(Space& space, const Mapping& mapping, const Trap& trap) {
+// A fault names its thread as that thread's own pid namespace does, so the number can be any other's. All
+// that the pager and the cache know of a thread goes by that number. So one that the node does not have in
+// this address space is replaced, by one that no real thread has.
+uint32_t NodeMemory::id_of(Space& space, uint32_t thread) const {
+  constexpr uint32_t kFirstAlias = 1 << 30;
+  const auto known = threads_.find(thread);
+  const bool is_own =
+      (known != threads_.end() && space_of(known->second.recent[0]) == space.id()) ||
+      own_thread(space, thread) != 0 ||
+      ProcessMappings(spaces_.host_thread(thread)).memory() == space.userfault().state().memory;
+  return is_own ? thread : kFirstAlias + absl::HashOf(space.id(), thread) % kFirstAlias;
+}
+
+void NodeMemory::on_trap(Space& space, const Mapping& mapping, Trap trap) {
+  trap.thread = id_of(space, trap.thread);
   Fault fault{mapping.segment, mapping.page_at(trap.address), trap.access, trap.thread,
               cookie_for(space, trap.address)};
   fault.offset = trap.address % kPageSize;
@@ -66,7 +81,10 @@ void NodeMemory::on_trap(Space& space, const Mapping& mapping, const Trap& trap)
   thread.address = trap.address;
   fault.may_exec_remotely = thread.since >= thread.remote_execs_from && fault.access == trap.access;
   if (!mapping.read_only && is_update(thread, fault, space, trap.address)) fault.access = Access::Write;
-  if (fault.access == Access::Write) unlocks_.on_write_fault(trap.thread, trap.address);
+  if (fault.access == Access::Write) {
+    unlocks_.on_write_fault(trap.thread, trap.address);
+    fault.may_be_in_vain = futexes_.take_woken(fault.segment, fault.page * kPageSize + fault.offset);
+  }
   thread.lock = lock_to_free(fault, trap.address);
   thread.last_access = fault.access;
   thread.waiting = fault;

@@ -30,7 +30,7 @@ class NodeMemory final : public pages::Memory {
         io_holds_(wiring, segments, spaces),
         execs_(wiring, spaces, std::bind_front(&NodeMemory::on_remote_exec_end, this)) {}
 
-  void on_trap(Space& space, const Mapping& mapping, const Trap& trap);
+  void on_trap(Space& space, const Mapping& mapping, Trap trap);
 
   // Asks again for poisoned pages, which may have been handed back, and forgets threads that have ended.
   void sweep();
@@ -95,6 +95,7 @@ class NodeMemory final : public pages::Memory {
     uint64_t address = 0;
   };
 
+  uint32_t id_of(Space& space, uint32_t thread) const;
   bool waits_its_turn(const pages::Fault& fault);
   std::optional<HeldLock> lock_to_free(const pages::Fault& fault, uint64_t address) const;
   bool is_update(const Thread& thread, const pages::Fault& fault, Space& space, uint64_t address);

@@ -66,9 +66,10 @@ void FutexWatch::on_readable(pages::SegmentId segment, pages::PageIndex page) {
     fetches_.emplace(wiring_.now() + kLongestPatience, found->first);
   const size_t woken = absl::erase_if(watched.words, [&](const auto& entry) {
     const auto [offset, expected] = entry.first;
-    const uint32_t value = word_at({segment, offset});
-    if (value != expected) file.wake_futex(offset);
-    return value != expected;
+    if (word_at({segment, offset}) == expected) return false;
+    if (const int64_t threads = file.wake_futex(offset).value_or(0); threads > 0)
+      woken_[{segment, offset}] = {threads, wiring_.now()};
+    return true;
   });
   if (woken > 0) watched.patience = {};
   if (watched.words.empty() && watched.wakes.empty()) pages_.erase(found);
@@ -90,6 +91,11 @@ std::optional<HeldLock> FutexWatch::lock_at(pages::SegmentId segment, uint64_t o
     if (offset - word.first < kLockSize) return HeldLock{word.first, word.second};
   }
   return std::nullopt;
+}
+
+bool FutexWatch::take_woken(pages::SegmentId segment, uint64_t offset) {
+  const auto found = woken_.find({segment, offset});
+  return found != woken_.end() && found->second.threads-- > 0;
 }
 
 void FutexWatch::wake(const Wake& wake, std::function<void(int64_t)> done) {
@@ -158,6 +164,9 @@ void FutexWatch::give_up_wakes(Page& page) {
 
 // The cache forgets the faults that wait when a segment is detached.
 void FutexWatch::sweep() {
+  absl::erase_if(woken_, [&](const auto& entry) {
+    return entry.second.threads <= 0 || wiring_.now() - entry.second.at > kFutexMemory;
+  });
   absl::erase_if(strays_, [&](const auto& entry) {
     if (is_asleep(entry.first, entry.second)) return false;
     segments_.release(entry.second.place.segment);
@@ -301,6 +310,7 @@ void FutexWatch::end() {
   pages_.clear();
   fetches_.clear();
   strays_.clear();
+  woken_.clear();
   spaces_left_.clear();
   threads_left_.clear();
   residents_.end();

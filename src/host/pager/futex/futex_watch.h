@@ -41,6 +41,10 @@ class FutexWatch {
   // The lock at that offset, if the last search found a thread of this node asleep on it.
   std::optional<HeldLock> lock_at(pages::SegmentId segment, uint64_t offset) const;
 
+  // Whether a store to this word may be that of a sleeper which the watch has woken. Every node wakes its
+  // own, where Linux might wake one in all, so such a store must take no right to write. True once for each.
+  bool take_woken(pages::SegmentId segment, uint64_t offset);
+
   void search_soon() { next_search_ = std::min(next_search_, earliest_search_); }
 
   // Another node's FUTEX_WAKE. `done` gets how many threads woke or, for a count of 0, whether any might.
@@ -48,7 +52,7 @@ class FutexWatch {
   void wake(const Wake& wake, std::function<void(int64_t)> done);
 
   void sweep();
-  bool idle() const { return pages_.empty() && strays_.empty(); }
+  bool idle() const { return pages_.empty() && strays_.empty() && woken_.empty(); }
   bool poll();
   Time next_deadline() const;
   void end();
@@ -70,6 +74,11 @@ class FutexWatch {
     auto operator<=>(const Place&) const = default;
   };
   using Questions = std::multimap<Place, std::function<void(int64_t)>>;
+
+  struct Woken {
+    int64_t threads = 0;
+    Time at;
+  };
 
   // A thread that sleeps on a word which is no longer at the address that it gave. It holds the segment.
   struct Stray {
@@ -104,6 +113,7 @@ class FutexWatch {
   absl::btree_map<PageKey, Page> pages_;
   absl::btree_multimap<Time, PageKey> fetches_;
   absl::flat_hash_map<pid_t, Stray> strays_;
+  absl::btree_map<Place, Woken> woken_;
 
   // The search visits every thread of every space, a few on each turn of the loop.
   uint64_t search_ = 0;

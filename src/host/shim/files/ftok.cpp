@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "abi/path_hash.h"
 #include "shim/files/sightings.h"
 #include "shim/ipc/seat.h"
 #include "shim/memory/foreign_code.h"
@@ -51,12 +52,24 @@ struct ClusterKey {
 constexpr char kRecordLost[] =
     "the cluster has lost a shard, so ftok's key may differ from one that it gave before for ";
 
+// On which machine's file system ftok last found a file at this path.
+sysv::Memo last_device_memo(uint64_t path) {
+  constexpr uint64_t kAnyone = 1;
+  return {.name = sysv::digest(sysv::Topic::PathsLastDevice, path), .author = kAnyone, .expendable = 1};
+}
+
+uint64_t device_tag(const Sighting& file) { return sysv::digest(file.device) & sysv::Memo::kValueMask; }
+
 ClusterKey key_of_path(const Sighting& file, uint32_t own_key) {
   for (const uint64_t given : given_keys.values()) {
     if (const uint64_t key = given ^ tag_of(file); key <= kFileKeyMask) return {static_cast<long>(key)};
   }
   const auto ask = [&](const sysv::Memo& memo) { return ask_cluster(memo); };
   const sysv::PathKey found = sysv::PathKeySearch(file, ask).run(own_key);
+  if (sysv::Memo memo = last_device_memo(file.path); found.error == 0) {
+    memo.value = device_tag(file);
+    ask_cluster(memo);
+  }
   if (found.error == EIDRM) return {own_key};  // a removed key space has no object under any key
   if (found.error == ENOSPC) {
     return {own_key,
@@ -137,6 +150,35 @@ void warn_once(const char* path) {
       path[0] != '\0' ? path : "one that was open");
 }
 
+[[gnu::noinline]] void refresh_names(const char* path) {
+  char buffer[PATH_MAX];
+  follow_path(path, buffer);
+}
+
+// Another machine's file may have been removed since, and nobody can be asked. So its key cannot be given.
+[[gnu::noinline]] void review_missing(const char* path) {
+  char buffer[PATH_MAX];
+  const std::string_view real = follow_path(path, buffer);
+  if (real.size() < 2 || is_beyond_cluster()) return;
+  const long last = ask_cluster(last_device_memo(devices::PathHash().add(real).whole()));
+  if (last <= 0) return;
+  struct statx file{};
+  const FileName folder{AT_FDCWD, buffer, 0};
+  for (size_t end = real.size(); end != 0;) {
+    end = real.rfind('/', end - 1);
+    buffer[std::max<size_t>(end, 1)] = '\0';
+    if (marked(SYS_statx, AT_FDCWD, buffer, 0, kMountAndTimes, &file) == 0) break;
+  }
+  if (device_tag(glimpse(file, place_of(folder, file))) ==
+      static_cast<uint64_t>(last & sysv::Memo::kValueMask))
+    return;
+  warn(
+      "ftok fails, since this machine lacks a file that another has passed to ftok. Make it on every "
+      "machine, "
+      "or use a shared file system: ",
+      path);
+}
+
 }  // namespace
 
 void note_stat(const FileName& name, const struct statx& file, const devices::Place& place) {
@@ -169,7 +211,12 @@ void review_unknown_key(key_t key, bool is_inline) {
 
 long stat_for_ftok(const char* path, struct stat& file) {
   Sighting sighting;
-  if (const long error = marked(SYS_stat, path, &file)) return error;
+  if (marked(SYS_stat, path, &file) == -EFAULT) return -EFAULT;
+  refresh_names(path);
+  if (const long error = marked(SYS_stat, path, &file)) {
+    if (error == -ENOENT) review_missing(path);
+    return error;
+  }
   if (const long error = enroll()) return error;
   if (const long error = sight_by_name(AT_FDCWD, path, sighting)) return error;
   const auto [key, doubt] = key_of(sighting);

@@ -22,7 +22,12 @@ uint64_t instant(const statx_timestamp& time) {
   return time.tv_nsec == 0 ? 0 : time.tv_sec * 1'000'000'000 + time.tv_nsec;
 }
 
-// The path without links. Without /proc, as after chroot, the one that was given.
+// A network file system's client must not answer from its cache: another may have seen a later change.
+long look_afresh(int folder, const char* path, struct statx& file) {
+  return marked(SYS_statx, folder, path, AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, kMountAndTimes, &file);
+}
+
+// The path without links. There may be no /proc, as after chroot.
 std::string_view real_path(int descriptor, const char* given, char (&buffer)[PATH_MAX]) {
   char digits[12] = {};
   char* first = std::end(digits) - 1;
@@ -31,7 +36,7 @@ std::string_view real_path(int descriptor, const char* given, char (&buffer)[PAT
   char link[48];
   stpcpy(stpcpy(link, "/proc/thread-self/fd/"), first);
   const long size = raw(SYS_readlink, link, buffer, sizeof(buffer));
-  return failed(size) ? std::string_view(given) : std::string_view(buffer, size);
+  return failed(size) ? follow_path(given, buffer) : std::string_view(buffer, size);
 }
 
 template <class Request>
@@ -52,15 +57,52 @@ Sighting glimpse(const struct statx& file, const devices::Place& place) {
           .changed = instant(file.stx_ctime)};
 }
 
+// The buffer starts with the part that has been followed, up to `end`, and ends with the `rest`.
+std::string_view follow_path(const char* path, char (&buffer)[PATH_MAX]) {
+  constexpr int kMostLinks = 40;
+  const size_t size = std::strlen(path) + 1;
+  if (size == 1 || size > sizeof(buffer)) return {};
+  char* rest = static_cast<char*>(std::memcpy(std::end(buffer) - size, path, size));
+  char* end = buffer;
+  if (struct statx folder{}; *path != '/') {
+    look_afresh(AT_FDCWD, "", folder);
+    if (failed(raw(SYS_getcwd, buffer, rest - buffer)) || *buffer != '/') return {};
+    if (buffer[1] != '\0') end += std::strlen(buffer);
+  }
+  for (int links = 0; *rest != '\0';) {
+    while (*rest == '/') ++rest;
+    const char* const start = rest;
+    while (*rest != '/' && *rest != '\0') ++rest;
+    const std::string_view name(start, rest);
+    if (start - end < 2) return {};
+    if (name == "..") {
+      if (end != buffer) end = buffer + std::string_view(buffer, end).rfind('/');
+    } else if (!name.empty() && name != ".") {
+      char* const parent = end;
+      struct statx folder{};
+      *end = '\0';
+      look_afresh(AT_FDCWD, end == buffer ? "/" : buffer, folder);
+      *end++ = '/';
+      end = std::ranges::copy(name, end).out;
+      *end = '\0';
+      char* const target = end + 1;
+      const long length = marked(SYS_readlink, buffer, target, rest - target);
+      if (length <= 0) continue;
+      if (length == rest - target || ++links > kMostLinks) return {};
+      end = *target == '/' ? buffer : parent;
+      rest = static_cast<char*>(std::memmove(rest - length, target, length));
+    }
+  }
+  return end == buffer ? std::string_view("/") : std::string_view(buffer, end);
+}
+
 long sight(int descriptor, const char* given, Sighting& sighting) {
-  // A network file system's client must not answer from its cache: another may have seen a later change.
   struct statx file{};
-  if (const long error =
-          marked(SYS_statx, descriptor, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, kMountAndTimes, &file))
-    return error;
+  if (const long error = look_afresh(descriptor, "", file)) return error;
   const devices::Place place = place_of({descriptor, "", AT_EMPTY_PATH}, file);
   char buffer[PATH_MAX];
   std::string_view real = real_path(descriptor, given, buffer);
+  if (real.empty() && *given != '\0') return -ENAMETOOLONG;
   sighting = glimpse(file, place);
   sighting.leaf = PathHash().add(real).leaf();
   sighting.path = std::max<uint64_t>(PathHash().add(real).whole(), 1);
@@ -80,7 +122,7 @@ long sight_by_name(int folder, const char* path, Sighting& sighting) {
   const DescriptorsBorrowed borrowed;
   const long descriptor = raw(SYS_openat, folder, path, O_PATH | O_CLOEXEC);
   if (failed(descriptor)) return descriptor;
-  const long error = sight(descriptor, path, sighting);
+  const long error = sight(descriptor, folder == AT_FDCWD || *path == '/' ? path : "", sighting);
   raw(SYS_close, descriptor);
   return error;
 }

@@ -2,6 +2,9 @@
 
 // Describes a file of this machine to the cluster.
 
+#include <climits>
+#include <string_view>
+
 #include "shim/files/devices.h"
 #include "sysv/files/memo.h"
 #include "sysv/files/memo_names.h"
@@ -12,7 +15,12 @@ namespace keyspan::shim {
 // Without the paths.
 sysv::Sighting glimpse(const struct statx& file, const devices::Place& place);
 
-// These return 0 or -errno. `given` stands in for the descriptor's path if /proc cannot tell it.
+// Follows a path one name at a time, and returns it without links, or nothing if that is too long. The file
+// need not exist. Each folder on the way is read from its server, whereupon a client of NFS forgets the names
+// that it has cached there, if they have changed.
+std::string_view follow_path(const char* path, char (&buffer)[PATH_MAX]);
+
+// These return 0 or -errno. `given` is the descriptor's path, or "", for when /proc cannot tell it.
 long sight(int descriptor, const char* given, sysv::Sighting& sighting);
 long sight_by_name(int folder, const char* path, sysv::Sighting& sighting);
 

@@ -14,6 +14,7 @@
 #include "abi/image_secret.h"
 #include "shim/ipc/exchange.h"
 #include "shim/runtime/agent.h"
+#include "shim/runtime/bad_pointers.h"
 #include "shim/runtime/descriptors.h"
 #include "shim/runtime/kernel.h"
 #include "shim/runtime/own_area.h"
@@ -42,8 +43,18 @@ struct Seats {
 
 constinit WipedOnFork<Seats> the_seats;
 
+struct Bequest {
+  Seat* seat = nullptr;
+  Slot* slot = nullptr;
+  programs::CallLimits limits;
+};
+
+constinit thread_local Bequest bequest{};
+
+size_t slot_size(const programs::CallLimits& limits) { return sizeof(Slot) + limits.capacity; }
+
 void unmap(Seat& seat) {
-  if (seat.slot != nullptr) raw(SYS_munmap, seat.slot, sizeof(Slot) + seat.limits.capacity);
+  if (seat.slot != nullptr) raw(SYS_munmap, seat.slot, slot_size(seat.limits));
   seat.slot = nullptr;
 }
 
@@ -105,18 +116,29 @@ uint64_t image_of(Seats& seats) {
   return seats.image.load();
 }
 
-Slot* map_slot(int descriptor, size_t size) {
-  if (descriptor < 0) return nullptr;
-  const long start = map_own(size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor);
-  if (failed(start)) return nullptr;
-  raw(SYS_madvise, start, size, MADV_DONTFORK);
-  return reinterpret_cast<Slot*>(start);
+// `start` is what mmap has given.
+void set_slot(Seat& seat, long start, const programs::CallLimits& limits) {
+  if (failed(start)) return unmap(seat);
+  raw(SYS_madvise, start, slot_size(limits), MADV_DONTFORK);
+  seat.slot = reinterpret_cast<Slot*>(start);
+  seat.limits = limits;
+}
+
+// It takes the old one's place if it can, since a handler may have interrupted a call that still writes
+// there.
+void map_slot(Seat& seat, int descriptor, const programs::CallLimits& limits) {
+  const size_t size = slot_size(limits);
+  if (size != slot_size(seat.limits)) unmap(seat);
+  set_slot(seat,
+           seat.slot != nullptr
+               ? raw(SYS_mmap, seat.slot, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, descriptor, 0)
+               : map_own(size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor),
+           limits);
 }
 
 // Empty if another thread has closed one of its descriptors.
 std::optional<bool> ask_once(Seat& seat, const programs::Hello& hello, Need need) {
   const bool essential = need == Need::Essential;
-  unmap(seat);
   const DescriptorsBorrowed borrowed;
   const int socket =
       essential ? connect_to_agent(programs::kSocketName) : try_to_connect(programs::kSocketName);
@@ -140,10 +162,9 @@ std::optional<bool> ask_once(Seat& seat, const programs::Hello& hello, Need need
     return false;
   }
   seat.pid = raw(SYS_getpid);
-  seat.limits = welcome.limits;
   seat.first_pid = welcome.first_pid;
   seat.pid_count = welcome.pid_count;
-  seat.slot = map_slot(descriptors[0], sizeof(Slot) + welcome.limits.capacity);
+  map_slot(seat, descriptors[0], welcome.limits);
   seat.exit_word.arm(descriptors[1]);
   bool was_closed = false;
   for (const int descriptor : descriptors)
@@ -190,6 +211,25 @@ Seat* own_seat() {
 
 void give_up_slot() {
   if (Seat* seat = own_seat()) seat->slot->closed.store(1);
+}
+
+void bequeath_seat() {
+  Seats* all = may_have_own_filter() ? nullptr : the_seats.if_made();
+  Seat* seat = all != nullptr ? find(*all, raw(SYS_gettid)) : nullptr;
+  bequest = seat != nullptr ? Bequest{seat, seat->slot, seat->limits} : Bequest{};
+}
+
+void inherit_seat() {
+  const auto [seat, slot, limits] = bequest;
+  Seats* all = the_seats.if_made();
+  if (slot == nullptr || all->used != 0) return;  // an earlier handler of the fork has made a call
+  set_slot(*seat,
+           raw(SYS_mmap, slot, slot_size(limits), PROT_READ | PROT_WRITE,
+               MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0),
+           limits);
+  if (seat->slot != nullptr) seat->slot->closed = 1;
+  seat->tid = static_cast<int32_t>(raw(SYS_gettid));
+  all->used = seat - all->all + 1;
 }
 
 uint64_t own_image() {

@@ -35,6 +35,12 @@ Seat* own_seat();
 // So that the next call asks the agent for another.
 void give_up_slot();
 
+// A handler can fork at any step of a call, and the child then goes on with its parent's seat and the address
+// of its slot. So the child keeps both, with a closed slot of its own. Call these just before a fork, and
+// first in the child.
+void bequeath_seat();
+void inherit_seat();
+
 // Whether no agent will serve this thread, as in a nested namespace or a jail. A shortage is no such case.
 bool is_beyond_cluster();
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 
 #include "shim/runtime/kernel.h"
 
@@ -11,6 +12,8 @@ namespace keyspan::shim {
 namespace {
 
 constexpr Elf64_Versym kNotDefault = 0x8000;
+
+constinit std::atomic<bool> is_lone_child = false;
 
 // In the loader's order, until `visit` returns true.
 template <class Visit>
@@ -29,6 +32,23 @@ bool holds(const dl_phdr_info& object, const void* code) {
   return std::ranges::any_of(parts_of(object), [&](const Elf64_Phdr& part) {
     return part.p_type == PT_LOAD && offset - part.p_vaddr < part.p_memsz;
   });
+}
+
+const Elf64_Dyn* dynamic_section(const dl_phdr_info& object) {
+  const std::span parts = parts_of(object);
+  const auto dynamic = std::ranges::find(parts, PT_DYNAMIC, &Elf64_Phdr::p_type);
+  return dynamic == parts.end() ? nullptr
+                                : reinterpret_cast<const Elf64_Dyn*>(object.dlpi_addr + dynamic->p_vaddr);
+}
+
+// The list that debuggers read gives no sizes, but linkers put an object's dynamic section after its code.
+const link_map* listed_around(uintptr_t code) {
+  const auto dynamic = [](const link_map* object) { return reinterpret_cast<uintptr_t>(object->l_ld); };
+  const link_map* next = nullptr;
+  for (const link_map* object = _r_debug.r_map; object != nullptr; object = object->l_next) {
+    if (dynamic(object) > code && (next == nullptr || dynamic(object) < dynamic(next))) next = object;
+  }
+  return next != nullptr && next->l_addr <= code ? next : nullptr;
 }
 
 // An offset of 0 ends a list.
@@ -53,15 +73,15 @@ int protection_at(const dl_phdr_info& object, uintptr_t offset) {
 
 }  // namespace
 
-LoadedObject::LoadedObject(const dl_phdr_info& object) : base(object.dlpi_addr) {
-  const std::span parts = parts_of(object);
-  const auto dynamic = std::ranges::find(parts, PT_DYNAMIC, &Elf64_Phdr::p_type);
-  if (dynamic == parts.end()) return;
+LoadedObject::LoadedObject(const dl_phdr_info& object)
+    : LoadedObject(object.dlpi_addr, dynamic_section(object)) {}
+
+LoadedObject::LoadedObject(uintptr_t start, const Elf64_Dyn* dynamic) : base(start) {
+  if (dynamic == nullptr) return;
   // The loader has added the base to these, unless the section is read-only.
   const auto address = [&](uintptr_t given) { return given != 0 && given < base ? base + given : given; };
   std::array<uintptr_t, DT_NUM> values{};
-  for (auto* entry = reinterpret_cast<const Elf64_Dyn*>(base + dynamic->p_vaddr); entry->d_tag != DT_NULL;
-       ++entry) {
+  for (const Elf64_Dyn* entry = dynamic; entry->d_tag != DT_NULL; ++entry) {
     const uintptr_t value = entry->d_un.d_val;
     if (entry->d_tag > 0 && entry->d_tag < DT_NUM) values[entry->d_tag] = value;
     if (entry->d_tag == DT_GNU_HASH) table_ = reinterpret_cast<const Table*>(address(value));
@@ -81,7 +101,13 @@ LoadedObject::LoadedObject(const dl_phdr_info& object) : base(object.dlpi_addr) 
   references_ = relocations(DT_RELA, DT_RELASZ);
 }
 
+void LoadedObject::set_lone_child(bool is_lone) { is_lone_child = is_lone; }
+
 LoadedObject LoadedObject::around(const void* code) {
+  if (is_lone_child) {
+    const link_map* object = listed_around(reinterpret_cast<uintptr_t>(code));
+    return object != nullptr ? LoadedObject(object->l_addr, object->l_ld) : LoadedObject();
+  }
   LoadedObject found;
   for_each_object([&](const dl_phdr_info& object) {
     if (!holds(object, code)) return false;
@@ -91,14 +117,7 @@ LoadedObject LoadedObject::around(const void* code) {
   return found;
 }
 
-LoadedObject LoadedObject::executable() {
-  LoadedObject found;
-  for_each_object([&](const dl_phdr_info& first) {
-    found = LoadedObject(first);
-    return true;
-  });
-  return found;
-}
+LoadedObject LoadedObject::executable() { return {_r_debug.r_map->l_addr, _r_debug.r_map->l_ld}; }
 
 void* LoadedObject::find(const char* name, Among among) {
   void* found = nullptr;

@@ -20,6 +20,10 @@ class LoadedObject {
   }
   static LoadedObject executable();
 
+  // Whether this is the only thread of a threaded program's child. Another may have held the loader's lock at
+  // the fork, so around() then does without it.
+  static void set_lone_child(bool is_lone);
+
   // The first definition of a name in the loader's order, or null.
   enum class Among : uint8_t { All, ThoseAfterTheShim };
   static void* find(const char* name, Among among);
@@ -68,6 +72,7 @@ class LoadedObject {
 
   LoadedObject() = default;
   explicit LoadedObject(const dl_phdr_info& object);
+  LoadedObject(uintptr_t start, const Elf64_Dyn* dynamic);
 
   static uint32_t gnu_hash(const char* name);
 

@@ -14,12 +14,12 @@
 #include <string_view>
 
 #include "shim/ipc/calls.h"
-#include "shim/ipc/seat.h"
 #include "shim/locks/mapped_paths.h"
 #include "shim/runtime/agent.h"
 #include "shim/runtime/kernel.h"
 #include "shim/runtime/latest.h"
 #include "shim/runtime/next.h"
+#include "sysv/segment_maker.h"
 
 namespace keyspan::shim {
 namespace {
@@ -44,17 +44,25 @@ constinit std::atomic<bool> has_local_memory = false;  // which may hold a lock 
 constinit std::atomic<bool> has_file_lock = false;
 constinit std::atomic<bool> has_foreign_segment = false;  // among those that were reviewed
 
+// Empty if the segment has gone.
+std::optional<bool> is_made_elsewhere(int id) {
+  const long answer = perform({SYS_shmctl, {id, sysv::kIsMadeElsewhere}});
+  return failed(answer) ? std::nullopt : std::optional(answer != 0);
+}
+
+bool has_key(int id) { return status_of(id).value_or(shmid_ds{}).shm_perm.__key != IPC_PRIVATE; }
+
 void review(int id) {
   static constinit std::atomic<bool> warned = false;
   const bool has_lock = has_local_semaphore || has_local_lock;
   const bool may_have_lock = has_local_memory || has_file_lock;
   if ((!has_lock && (!may_have_lock || has_foreign_segment)) || declared_lock_scope() == LockScope::Local)
     return;
-  const std::optional<shmid_ds> status = status_of(id);
-  if (!status) return;
-  if (is_of_this_node(status->shm_cpid)) {
+  const std::optional<bool> is_foreign = is_made_elsewhere(id);
+  if (!is_foreign) return;
+  if (!*is_foreign) {
     // Other nodes may use the cluster's semaphore of that name, and see nothing amiss.
-    if (has_local_semaphore && status->shm_perm.__key != IPC_PRIVATE && !warned.exchange(true))
+    if (has_local_semaphore && has_key(id) && !warned.exchange(true))
       warn(
           "this program's named semaphore is this machine's own, and cannot keep other nodes out of its "
           "segment. ",
@@ -80,10 +88,7 @@ void note(std::atomic<bool>& fact) {
 
 // One that was detached counts until it is removed: many programs attach only while they hold the lock.
 bool knows_foreign_segment() {
-  return std::ranges::any_of(segments.values(), [](int id) {
-    const std::optional<shmid_ds> status = status_of(id);
-    return status && !is_of_this_node(status->shm_cpid);
-  });
+  return std::ranges::any_of(segments.values(), [](int id) { return is_made_elsewhere(id).value_or(false); });
 }
 
 bool refuse(const char* why) {

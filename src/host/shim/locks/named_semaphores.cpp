@@ -16,6 +16,7 @@
 #include <climits>
 #include <cstdlib>
 #include <cstring>
+#include <new>
 #include <utility>
 
 #include "abi/path_hash.h"
@@ -87,19 +88,18 @@ class OpenSemaphores {
  public:
   // Null if memory is short. Closes `opened` unless it returns it.
   sem_t* add(SemaphoreSegment::Opened opened) {
-    auto* spare = static_cast<Entry*>(std::malloc(sizeof(Entry)));
+    void* spare = std::malloc(sizeof(Entry));
     sem_t* result = nullptr;
     {
       const ProcessLock::Held held(lock_);
-      Entry* entry = first_;
-      while (entry != nullptr && entry->opened.id != opened.id) entry = entry->next;
-      if (entry == nullptr && spare != nullptr) {
-        *spare = {opened, 0, first_};
-        first_ = entry = std::exchange(spare, nullptr);
-      }
+      Entry* entry = find([&](const Entry& each) { return each.uses != 0 && each.id == opened.id; });
+      if (entry == nullptr) entry = find([](const Entry& each) { return each.uses == 0; });
+      if (entry == nullptr && spare != nullptr)
+        first_ = entry = new (std::exchange(spare, nullptr)) Entry{.next = first_};
       if (entry != nullptr) {
-        ++entry->uses;
-        result = entry->opened.semaphore;
+        if (entry->uses++ == 0) entry->semaphore = opened.semaphore;
+        entry->id = opened.id;
+        result = entry->semaphore;
       }
     }
     std::free(spare);
@@ -109,29 +109,42 @@ class OpenSemaphores {
 
   // False if it is not one of these.
   bool close(sem_t* semaphore) {
-    Entry* entry = nullptr;
     {
       const ProcessLock::Held held(lock_);
-      Entry** link = &first_;
-      while (*link != nullptr && (*link)->opened.semaphore != semaphore) link = &(*link)->next;
-      entry = *link;
+      Entry* entry = find([&](const Entry& each) { return each.uses != 0 && each.semaphore == semaphore; });
       if (entry == nullptr || --entry->uses != 0) return entry != nullptr;
-      *link = entry->next;
+      entry->semaphore = nullptr;
     }
-    std::free(entry);
     SemaphoreSegment::close(semaphore);
     return true;
   }
 
+  // It takes no lock, so a handler may call it.
+  bool has_one_in(uintptr_t page) const {
+    return find([&](const Entry& each) {
+             const sem_t* semaphore = each.semaphore;
+             return semaphore != nullptr && reinterpret_cast<uintptr_t>(semaphore) - page < kPageSize;
+           }) != nullptr;
+  }
+
  private:
+  // Used again, and never freed.
   struct Entry {
-    SemaphoreSegment::Opened opened;
-    size_t uses;
-    Entry* next;
+    long id = 0;
+    std::atomic<sem_t*> semaphore = nullptr;
+    size_t uses = 0;
+    Entry* next = nullptr;
   };
 
+  template <class Test>
+  Entry* find(Test test) const {
+    Entry* entry = first_;
+    while (entry != nullptr && !test(*entry)) entry = entry->next;
+    return entry;
+  }
+
   ProcessLock lock_;
-  Entry* first_ = nullptr;
+  std::atomic<Entry*> first_ = nullptr;
 };
 
 constinit OpenSemaphores open_semaphores;
@@ -209,7 +222,15 @@ sem_t* open_on_cluster(const LocalFile& file, int flags, mode_t mode, unsigned v
   }
   const SemaphoreSegment::Opened opened = segment.open(flags, mode, initial);
   if (opened.id < 0) return fail(opened.id);
-  if (file.mark()) note_new_link(file, opened.id);
+  if (file.mark()) {
+    note_new_link(file, opened.id);
+    if (SemaphoreSegment::is_abandoned(opened)) {
+      warn(
+          "this named semaphore is at 0, no other process has it open, and the node that made it has left. A "
+          "listing of /dev/shm here did not show it. To end it, remove this file under `keyspan run`: ",
+          file.path());
+    }
+  }
   sem_t* semaphore = open_semaphores.add(opened);
   return semaphore != nullptr ? semaphore : fail(-ENOMEM);
 }
@@ -235,6 +256,8 @@ bool is_semaphore_folder(int folder, std::string_view path) {
 }
 
 }  // namespace
+
+bool has_named_semaphore(uintptr_t page) { return open_semaphores.has_one_in(page); }
 
 [[gnu::noinline]] std::optional<long> review_removal(const programs::SystemCall& call, bool may_be_musls) {
   const auto& [a, b, c, d, e, f] = call.arguments;

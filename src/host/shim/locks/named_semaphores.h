@@ -36,6 +36,9 @@ constexpr uintptr_t semaphore_path(const programs::SystemCall& call) {
   return (path[1] & (O_ACCMODE | O_NOFOLLOW | O_CREAT)) == (O_RDWR | O_NOFOLLOW) ? path[0] : 0;
 }
 
+// Whether an open semaphore of the cluster is in the page that starts at this address.
+bool has_named_semaphore(uintptr_t page);
+
 // For a call whose semaphore_path is in that folder. Empty if it is to go on to the kernel.
 std::optional<long> semaphore_file_call(const programs::SystemCall& call);
 

@@ -160,7 +160,7 @@ SemaphoreSegment::Opened SemaphoreSegment::open(int flags, mode_t mode, const se
 
     if (!OwnMemory().is_readable(address, sizeof(Contents))) {
       const long error = refuse_lost();
-      detach_segment(reinterpret_cast<void*>(address));
+      unmap_segment(reinterpret_cast<void*>(address));
       return {exclusive ? -EEXIST : error};
     }
 
@@ -169,13 +169,20 @@ SemaphoreSegment::Opened SemaphoreSegment::open(int flags, mode_t mode, const se
     const bool created = creates && (made_segment || name_hash == 0) && create(contents, hash_, initial);
     const uint64_t found = name_hash;
     if (created || (found == hash_ && !exclusive)) return {id, reinterpret_cast<sem_t*>(contents.words)};
-    detach_segment(&contents);
+    unmap_segment(&contents);
     return {found == hash_ ? -EEXIST : creates ? refuse_taken_key(exclusive) : -ENOENT};
   }
 }
 
 void SemaphoreSegment::close(sem_t* semaphore) {
-  detach_segment(reinterpret_cast<char*>(semaphore) - offsetof(Contents, words));
+  unmap_segment(reinterpret_cast<char*>(semaphore) - offsetof(Contents, words));
+}
+
+bool SemaphoreSegment::is_abandoned(const Opened& opened) {
+  if (std::atomic_ref(*reinterpret_cast<uint32_t*>(opened.semaphore)) != 0) return false;
+  const std::optional<shmid_ds> status = status_of(opened.id);
+  return status && status->shm_nattch == 1 && !is_of_this_node(status->shm_cpid) &&
+         !has_node(status->shm_cpid);
 }
 
 long SemaphoreSegment::remove() const {

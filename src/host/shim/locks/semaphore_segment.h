@@ -31,6 +31,9 @@ class SemaphoreSegment {
 
   static void close(sem_t* semaphore);
 
+  // Whether it is held, and looks left behind by a machine that has gone.
+  static bool is_abandoned(const Opened& opened);
+
   long remove() const;
 
   // For a semaphore that libc makes on this machine, though it is meant for the cluster: takes its key with a

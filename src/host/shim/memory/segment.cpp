@@ -9,6 +9,7 @@
 #include "abi/attach_steps.h"
 #include "shim/ipc/exchange.h"
 #include "shim/locks/local_locks.h"
+#include "shim/locks/named_semaphores.h"
 #include "shim/memory/foreign_code.h"
 #include "shim/memory/segment_door.h"
 #include "shim/memory/segment_link.h"
@@ -54,7 +55,7 @@ long attach_segment(int id, const void* address, int flags) {
 }
 
 // As in Linux, a piece belongs to the attachment if its offset is its distance from `address`.
-long detach_segment(const void* address) {
+long unmap_segment(const void* address) {
   const auto base = reinterpret_cast<uintptr_t>(address);
   if (base % kPageSize != 0) return -EINVAL;
   const SignalsBlocked blocked{SignalsBlocked::OnlyHandled()};
@@ -77,6 +78,11 @@ long detach_segment(const void* address) {
   ring(pager::Bell::Release);  // the first answer may have been to another thread's earlier ring
   unmap_unused_views();
   return 0;
+}
+
+// To the program, a named semaphore is no segment.
+long detach_segment(const void* address) {
+  return has_named_semaphore(reinterpret_cast<uintptr_t>(address)) ? -EINVAL : unmap_segment(address);
 }
 
 KS_EXPORT void* shmat(int id, const void* address, int flags) noexcept {

@@ -11,8 +11,9 @@ inline constexpr long kSealCall = 462;         // mseal
 long attach_segment(int id, const void* address, int flags);
 long detach_segment(const void* address);
 
-// attach_segment, for a segment of the shim's own.
+// The same, for a segment of the shim's own.
 long map_segment(int id, const void* address, int flags);
+long unmap_segment(const void* address);
 
 // For syscall(): if this call needs care around segments, makes it, sets `result` and returns true.
 bool segment_syscall(long number, const long (&arguments)[6], long& result);

@@ -12,9 +12,11 @@
 #include <cstring>
 #include <string_view>
 
+#include "shim/ipc/seat.h"
 #include "shim/proc/held_copies.h"
 #include "shim/process/process.h"
 #include "shim/runtime/agent.h"
+#include "shim/runtime/bad_pointers.h"
 #include "shim/runtime/kernel.h"
 #include "shim/runtime/next.h"
 #include "shim/runtime/numbered_path.h"
@@ -48,6 +50,24 @@ int reviewed_for(pid_t pid, int result) {
   if (path.size() >= sizeof(copy)) return false;
   std::memcpy(copy, path.data(), path.size());
   return is_proc(folder, copy);
+}
+
+// In a /proc that the program has mounted, these files show the kernel's sealed IPC namespace.
+[[gnu::noinline]] std::optional<Mirrored> find_ipc_file(std::string_view path) {
+  constexpr std::string_view kProc = "/proc/";
+  constexpr std::string_view kStarts[] = {"/proc/sysvipc/", "/proc/sys/kernel/msg", "/proc/sys/kernel/sem",
+                                          "/proc/sys/kernel/shm"};
+  Mirrored copy{.error = 0};
+  struct statx folder{};
+  if (std::ranges::none_of(kStarts, [&](std::string_view start) { return path.starts_with(start); }) ||
+      sizeof(warden::kIpcViewPath) + path.size() > sizeof(copy.path) || may_have_own_filter() ||
+      marked(SYS_statx, AT_FDCWD, "/proc/sysvipc", AT_STATX_DONT_SYNC, 0, &folder) != 0 ||
+      (folder.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0)
+    return std::nullopt;
+  path.remove_prefix(kProc.size());
+  std::ranges::copy(path, stpcpy(copy.path, warden::kIpcViewPath));
+  if (marked(SYS_access, copy.path, F_OK) != 0 || is_beyond_cluster()) return std::nullopt;
+  return copy;
 }
 
 template <class Call>
@@ -106,6 +126,7 @@ bool is_proc(int folder, const char* path) {
 
 std::optional<Mirrored> find_mirrored(int folder, const char* path, int error) {
   if (path == nullptr || !may_be_mistaken(error)) return std::nullopt;
+  if (const std::optional<Mirrored> copy = error == 0 ? find_ipc_file(path) : std::nullopt) return copy;
   const auto found = [](const Mirrored& copy) {
     note_own_look();
     return std::optional(copy);

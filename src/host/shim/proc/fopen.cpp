@@ -4,6 +4,7 @@
 
 #include <cstdio>
 
+#include "abi/entry_protocol.h"
 #include "abi/state_file.h"
 #include "shim/proc/absence.h"
 #include "shim/proc/states.h"
@@ -22,8 +23,9 @@ KS_TWINS(FILE*, fopen, fopen64, const char* path, const char* mode) {
   // libc goes first, since the path may be unreadable.
   const auto open = [&](const char* name) {
     FILE* file = next_fopen.get()(name, mode);
-    const bool is_reviewed = file != nullptr && (name != path || programs::is_state_file(name)) &&
-                             suits_state_stream(mode, caller);
+    const bool is_reviewed =
+        file != nullptr && ((name != path && warden::is_in_mirror(name)) || programs::is_state_file(name)) &&
+        suits_state_stream(mode, caller);
     if (!is_reviewed) return file;
     fclose(file);
     return open_state_file(name, mode);

@@ -40,8 +40,18 @@ __attribute__((constructor)) void inherit_undo() {
   if (marked(SYS_access, mark.text, F_OK) == 0) get_exit_word();
 }
 
+void inherit() {
+  inherit_seat();
+  LoadedObject::set_lone_child(may_have_threads());
+}
+
 __attribute__((constructor)) void watch_forks() {
-  pthread_atfork(nullptr, [] { ring(pager::Bell::Forked); }, start_forked_child);
+  pthread_atfork(
+      bequeath_seat, [] { ring(pager::Bell::Forked); },
+      [] {
+        inherit();
+        start_forked_child();
+      });
 }
 
 struct Start {
@@ -90,10 +100,16 @@ KS_EXPORT int pthread_create(pthread_t* thread, const pthread_attr_t* attributes
   if (attributes != nullptr) pthread_attr_getstack(attributes, &stack, &size);
   const uintptr_t top = reinterpret_cast<uintptr_t>(stack) + size;
   if (top != 0 && !allows_exit_word(top - 1)) return EINVAL;
+  LoadedObject::set_lone_child(false);
   return next_pthread_create.get()(thread, attributes, body, argument);
 }
 
-KS_EXPORT pid_t _Fork() noexcept { return note_fork(next__Fork.get()()); }
+KS_EXPORT pid_t _Fork() noexcept {
+  bequeath_seat();
+  const pid_t result = next__Fork.get()();
+  if (result == 0) inherit();
+  return note_fork(result);
+}
 
 KS_REPLACE_FOR_LIBC(int, clone, "2.2.5", Body* body, void* stack, int flags, void* argument, ...) {
   va_list rest;

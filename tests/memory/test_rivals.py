@@ -1,0 +1,89 @@
+"""Threads that could be taken for the winner of a post, or for each other."""
+
+import subprocess
+from pathlib import Path
+
+import pytest
+from localcluster import eventually, run_checked
+from support import program_of
+
+WAITER = r"""#include <pthread.h>
+#include <semaphore.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/shm.h>
+#include <unistd.h>
+int main(int argc, char** argv) {
+  union { sem_t semaphore; pthread_mutex_t mutex; volatile int word; }* lock = shmat(shmget(atoi(argv[1]), 4096, IPC_CREAT | 0600), 0, 0);
+  const int is_mutex = *argv[2] == 'm';
+  pthread_mutexattr_t shared;
+  pthread_mutexattr_init(&shared), pthread_mutexattr_setpshared(&shared, 1);
+  if (*argv[3] == 'h') return is_mutex ? pthread_mutex_init(&lock->mutex, &shared) || pthread_mutex_lock(&lock->mutex) : sem_init(&lock->semaphore, 1, 0);
+  if (*argv[3] == 'w') return is_mutex ? pthread_mutex_lock(&lock->mutex) : sem_wait(&lock->semaphore), pause();
+  const int asleep = lock->word;
+  if (*argv[3] == 'p') lock->word = 1;  // a post, or an unlock and a newcomer's lock, whose wake went elsewhere
+  while (lock->word != asleep) usleep(1000);
+}"""
+
+SWEEPER = r"""#define _GNU_SOURCE
+#include <sched.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/sem.h>
+#include <sys/shm.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <linux/sched.h>
+#include <sys/mman.h>
+#include <unistd.h>
+enum { kSize = 1 << 20 };
+int main(int argc, char** argv) {
+  volatile char* data = shmat(shmget(IPC_PRIVATE, kSize, 0600), 0, 0);
+  if (argc == 1) {
+    const int set = semget(IPC_PRIVATE, 1, 0600);
+    printf("%d\n", getpid()), fflush(stdout), getchar(), alarm(100);
+    for (int lap = 0; lap < 100; ++lap, semctl(set, 0, SETVAL, 1))
+      for (int at = 0; at < kSize; at += 4096) data[at] = lap;
+    return 0;
+  }
+  if (unshare(CLONE_NEWPID) != 0) return 1;
+  if (fork() != 0) return wait(0) < 0;
+  pid_t wanted = atoi(argv[1]);
+  struct clone_args child = {.exit_signal = SIGCHLD, .set_tid = (long)&wanted, .set_tid_size = 1};
+  if (syscall(SYS_clone3, &child, sizeof(child)) != 0) return getchar() == 0;
+  puts("faulting"), fflush(stdout);
+  for (;;) data[0], syscall(SYS_madvise, data, 4096, MADV_DONTNEED);
+}"""
+
+
+def build(folder, source, *options):
+    run_checked(["gcc", "-O2", *options, "-x", "c", "-", "-o", folder / "program"], input=source)
+    return folder / "program"
+
+
+@pytest.mark.parametrize("kind", ["semaphore", "mutex"])
+@pytest.mark.parametrize("linking", ["-pie", pytest.param("-static", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: other-waiters-post-loses-page"))])
+def test_a_sleeper_that_no_wake_chose_takes_no_right_to_write(cluster, tmp_path, linking, kind):
+    program = [build(tmp_path, WAITER, linking), 1 + (kind == "mutex") + 2 * (linking == "-pie"), kind]
+
+    def saved_after(action):
+        cluster.run(0, [*program, action])
+        return cluster.ask_agent(1, "activity")["counters"]["pages_saved"]
+
+    cluster.run(0, [*program, "hold"])
+    with cluster.start(1, [*program, "wait"]) as waiter:
+        try:
+            eventually(lambda: "futex" in Path(f"/proc/{program_of(waiter)}/wchan").read_text())
+            assert saved_after("look") == saved_after("pass")
+        finally:
+            waiter.terminate()
+
+
+def test_a_namesake_in_another_pid_namespace_holds_up_no_fault(cluster, tmp_path):
+    program = build(tmp_path, SWEEPER)
+    worker = cluster.start(0, [program], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    with cluster.start(0, [program, worker.stdout.readline()], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as namesake:
+        assert namesake.stdout.readline() == "faulting\n"
+        worker.communicate()
+    assert worker.returncode == 0
