@@ -48,3 +48,8 @@ def test_a_random_program_writes_what_is_claimed(seed, tmp_path):
 @pytest.mark.xfail(raises=AssertionError, reason="known issue: steered-loop-risks-pages")
 def test_a_loop_that_another_process_cuts_short_writes_what_is_claimed(tmp_path):
     judge([build("steered.c", "-O2", tmp_path), 3, 1501, 3000])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: ended-loop-risks-pages")
+def test_a_loop_whose_process_a_handler_ends_writes_what_is_claimed(tmp_path):
+    judge([build("ended.c", "-O2", tmp_path), 3, 1501, 300])

@@ -60,5 +60,20 @@ TEST_F(BothKinds, AWriteThatASignalBrokeOffPutsNoPageAtRiskAfterItsThreadsReleas
   }
 }
 
+TEST_F(BothKinds, AResumedStoreKeepsItsRightThroughAsManyReleasesAsItHasHadReturns) {
+  Cache& cache = cluster.nodes[0].cache;
+  for (const SegmentId segment : {strict, lazy}) {
+    const auto may_write = [&] { return cache.right(segment, 0) == Access::Write; };
+    cluster.store(1, segment, 0, 7);
+    cache.fault({.segment = segment, .access = Access::Write, .thread = 1, .process = 1, .returns = 2});
+    cluster.save(0);
+    EXPECT_TRUE(cluster.run_until(may_write, 1s));
+    cluster.save(0);
+    EXPECT_TRUE(may_write());
+    cluster.save(0);
+    EXPECT_FALSE(may_write());
+  }
+}
+
 }  // namespace
 }  // namespace keyspan::pages

@@ -77,12 +77,14 @@ void NodeMemory::on_trap(Space& space, const Mapping& mapping, Trap trap) {
     return;
   }
   prover_.cancel(trap.thread);
+  if (thread.waiting && thread.waiting->access == Access::Write) broken_stores_.add(*thread.waiting);
   thread.since = wiring_.now();
   thread.address = trap.address;
   fault.may_exec_remotely = thread.since >= thread.remote_execs_from && fault.access == trap.access;
   if (!mapping.read_only && is_update(thread, fault, space, trap.address)) fault.access = Access::Write;
   if (fault.access == Access::Write) {
     unlocks_.on_write_fault(trap.thread, trap.address);
+    fault.returns = count_returns(space, fault);
     fault.may_be_in_vain = futexes_.take_woken(fault.segment, fault.page * kPageSize + fault.offset);
   }
   thread.lock = lock_to_free(fault, trap.address);
@@ -101,6 +103,15 @@ void NodeMemory::on_trap(Space& space, const Mapping& mapping, Trap trap) {
   if (host == 0) return wiring_.cache->fault(fault);
   prover_.prove(fault, space, {spaces_.owner(space.id()).host_pid, host}, spaces_.user(space.id()),
                 trap.address);
+}
+
+// A store that finds its right here is about to end.
+uint32_t NodeMemory::count_returns(const Space& space, const Fault& fault) {
+  if (!broken_stores_.has(fault)) return 0;
+  if (wiring_.cache->right(fault.segment, fault.page) != Access::Write)
+    return broken_stores_.count_return(fault, own_thread(space, fault.thread));
+  broken_stores_.remove(fault);
+  return 0;
 }
 
 void NodeMemory::on_proof(const Fault& fault, std::optional<pages::Prospect> prospect) {
@@ -170,6 +181,9 @@ void NodeMemory::finish(const Fault& fault, const Site& site) {
   if (fault.thread == 0) revival_.on_answer(space_of(fault.cookie), locate(fault).address);
   if (const auto found = threads_.find(fault.thread); found != threads_.end()) {
     Thread& thread = found->second;
+    // The cache turns a store's fault into a load's when its thread makes a call.
+    if (thread.waiting && thread.waiting->cookie == fault.cookie && thread.waiting->access > fault.access)
+      broken_stores_.add(fault);
     thread.waiting.reset();
     thread.turns = thread.repeating ? turns_of(spaces_.host_thread(fault.thread)) : std::nullopt;
   }
@@ -177,6 +191,7 @@ void NodeMemory::finish(const Fault& fault, const Site& site) {
 }
 
 void NodeMemory::finish_write(const Fault& fault, const Site& site) {
+  if (broken_stores_.has(fault)) broken_stores_.on_mapped(fault, own_thread(*site.space, fault.thread));
   if (const auto thread = threads_.find(fault.thread);
       thread != threads_.end() && thread->second.lock && thread->second.recent[0] == fault.cookie)
     lock_turns_.expect_unlock(fault, *thread->second.lock, wiring_.now());
@@ -501,6 +516,7 @@ void NodeMemory::sweep() {
     if (wiring_.server->has_thread(static_cast<pid_t>(thread)) || threads_.erase(thread) == 0) continue;
     wiring_.cache->forget_thread(thread);
     unlocks_.forget(thread);
+    broken_stores_.forget(thread);
     prover_.forget(thread);
   }
 }
@@ -514,6 +530,7 @@ void NodeMemory::end() {
   fillings_.clear();
   dropping_.clear();
   threads_.clear();
+  broken_stores_ = {};
   unlocks_.end();
   revival_.end();
   awaiting_deaths_ = deaths_settled_ = false;

@@ -7,6 +7,7 @@
 #include <list>
 
 #include "pager/address_spaces/spaces.h"
+#include "pager/faults/broken_stores.h"
 #include "pager/faults/revival.h"
 #include "pager/faults/saved_pages.h"
 #include "pager/futex/futex_watch.h"
@@ -51,12 +52,14 @@ class NodeMemory final : public pages::Memory {
   void fill_zeros(pages::SegmentId segment, pages::PageRange range) override;
   void resume(const pages::Fault& fault, std::span<const pages::PageRange> ranges,
               pages::Access access) override;
+  void retry(const pages::Fault& fault) override { finish(fault, locate(fault)); }
   pages::Prospect foresee(const pages::Fault& /*fault*/) override { return std::exchange(prospect_, {}); }
   void fail(const pages::Fault& fault) override;
   void fail_for_memory(const pages::Fault& fault) override;
   void begin_remote_exec(const pages::Fault& fault) override { execs_to_start_.push_back(fault); }
   void end_remote_exec(const pages::Fault& fault, const std::optional<x86::Registers>& registers) override {
     if (wiring_.waits != nullptr) report_wait(fault.thread, fault.access == pages::Access::Write);
+    if (registers) broken_stores_.remove(fault);
     execs_.finish(fault, registers);
   }
   pages::Busy secure(const pages::Leaving& leaving) override;
@@ -96,6 +99,7 @@ class NodeMemory final : public pages::Memory {
   };
 
   uint32_t id_of(Space& space, uint32_t thread) const;
+  uint32_t count_returns(const Space& space, const pages::Fault& fault);
   bool waits_its_turn(const pages::Fault& fault);
   std::optional<HeldLock> lock_to_free(const pages::Fault& fault, uint64_t address) const;
   bool is_update(const Thread& thread, const pages::Fault& fault, Space& space, uint64_t address);
@@ -150,6 +154,7 @@ class NodeMemory final : public pages::Memory {
   UnlockWatch unlocks_{wiring_, segments_};
   LockTurns lock_turns_;
   SavedPages saved_pages_;
+  BrokenStores broken_stores_;
   SilenceWatch silence_;
   absl::btree_set<std::pair<Time, uint64_t>> delayed_;  // by it: until when, and the fault's cookie
   RemoteExecs execs_;
