@@ -8,6 +8,7 @@
 
 A shard that applies an expulsion late, or a node with an old map, errs towards sparing: the user runs the command again. Asking whether the process still lives, as `MADV_REMOVE` does, was rejected, since a command that still waits would then clear a loss that its user never saw.
 
-**What is left.** A hardware error changes no map, so a page that one destroys while a recovery is on its way is recovered too. It is listed and logged with the others.
+**Hardware errors** change no map, so at first a page that one destroyed meanwhile was recovered too. Such a loss now records its shard's time. The first round spares it and brings back the shard's clock. The node subtracts the time since the command began, and a second round recovers what is older.
+That costs one more round trip when pages were spared. It rests on the shard's wall clock, so a jump forward between the loss and the first round can still make the loss look older than the command.
 
-**Test.** `LateRecovery` in `unit.pages`, for both remedies.
+**Tests.** `LateRecovery`, for both remedies, and `ARecoverySparesOneThatIsLostWhileItIsOnItsWay`, in `unit.pages`.

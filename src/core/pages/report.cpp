@@ -41,6 +41,7 @@ void merge(Report& whole, const Report& part) {
   for (const auto& [segment, pages] : part.lost_of) whole.lost_of[segment] += pages;
   for (const auto& [segment, end] : part.found) whole.found[segment] = std::max(whole.found[segment], end);
   whole.answers.insert(part.answers.begin(), part.answers.end());
+  whole.clocks.insert(part.clocks.begin(), part.clocks.end());
   whole.rebirths.insert(part.rebirths.begin(), part.rebirths.end());
   if (!part.lost.empty()) merge_lost(whole.lost, part.lost);
   whole.hot.insert(whole.hot.end(), part.hot.begin(), part.hot.end());

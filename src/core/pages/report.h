@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "base/time.h"
 #include "model/ids.h"
 #include "model/settings.h"
 #include "pages/memory.h"
@@ -61,9 +62,10 @@ struct Report {
   uint64_t later_losses = 0;         // pages that a Recover has spared
   Bytes saved_copy;                  // see ReadSaved
   std::map<ShardId, Bytes> answers;  // to a SnapshotOrder
+  std::map<ShardId, WallTime> clocks;  // of the shards where a Recover has spared pages
 
   KS_FIELDS(saved_pages, resident_pages, lost_pages, lost, hot, lost_shards, silent_shards, cleared_shards,
-            lost_of, rebirths, found, recovered, later_losses, saved_copy, answers)
+            lost_of, rebirths, found, recovered, later_losses, saved_copy, answers, clocks)
 };
 
 // Adds `part` to `whole`, puts the lists in order, joins neighbouring ranges and cuts the lists short.

@@ -199,7 +199,7 @@ class Directory final : public Machine {
     if (returned.rights.any()) step.notify(from, encode_notice(Saved{}));
     auto extent = state_.extents.find(returned.extent);
     if (extent == state_.extents.end()) return;
-    extent->second.take_back(from, returned, step.map_version);
+    extent->second.take_back(from, returned, step);
     advance(extent, step);
   }
 
@@ -212,7 +212,7 @@ class Directory final : public Machine {
     auto extent = state_.extents.find(handed.extent);
     if (extent == state_.extents.end()) return;
     extent->second.expel({handed.incarnation, from.node}, step.map_version);
-    extent->second.hand_back(from.node, handed, step.map_version);
+    extent->second.hand_back(from.node, handed, step);
     advance(extent, step);
   }
 
@@ -234,6 +234,7 @@ class Directory final : public Machine {
 
   void run(const Origin& from, const Recover& recover, Step& step) {
     const SegmentId segment = recover.segment.id;
+    const WallTime asked_after = recover.asked_after.contains(shard_) ? recover.asked_after.at(shard_) : WallTime::min();
     Findings findings{recover.token};
     if (went_with_shard(segment, recover.segment.born)) {
       if (recover.remedy == Remedy::Zeros && state_.lost_at <= recover.asked_at) {
@@ -246,7 +247,8 @@ class Directory final : public Machine {
     }
     for (auto extent = state_.extents.lower_bound({segment, 0});
          extent != state_.extents.end() && extent->first.segment == segment; extent = advance(extent, step))
-      extent->second.recover(recover, extent->first, findings.report);
+      extent->second.recover(recover, asked_after, context_of(extent->first, step), findings.report);
+    if (findings.report.later_losses != 0) findings.report.clocks[shard_] = step.wall;
     step.notify(from, encode_notice(std::move(findings)));
   }
 

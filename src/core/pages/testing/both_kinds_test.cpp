@@ -71,6 +71,7 @@ TEST_F(BothKinds, AResumedStoreKeepsItsRightThroughAsManyReleasesAsItHasHadRetur
     cluster.save(0);
     EXPECT_TRUE(may_write());
     cluster.save(0);
+    if (segment == lazy) cluster.run_for(1ms);  // its release waits only for written pages
     EXPECT_FALSE(may_write());
   }
 }

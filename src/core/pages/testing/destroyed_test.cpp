@@ -54,6 +54,24 @@ TEST_P(DestroyedPages, AWrittenPageIsNotHandedBack) {
   EXPECT_EQ(cluster.load(1, segment, 8), 4);
 }
 
+TEST_P(DestroyedPages, ARecoverySparesOneThatIsLostWhileItIsOnItsWay) {
+  write_and_destroy();
+  EXPECT_EQ(cluster.load(1, segment, 7), std::nullopt);
+  cluster.run_for(10ms);
+  holder.memory.destroy(segment, 8);
+
+  std::optional<Report> report;
+  const Duration usual = std::exchange(cluster.least_delay, 1s);
+  cluster.nodes[2].cache.recover(segment, Remedy::Zeros, [&](Report given) { report = std::move(given); });
+  cluster.least_delay = usual;
+  EXPECT_EQ(cluster.load(1, segment, 8), std::nullopt);
+  ASSERT_TRUE(cluster.run_until([&] { return report.has_value(); }));
+  EXPECT_EQ(report->lost_pages, 1);
+  EXPECT_EQ(report->later_losses, 1);
+  EXPECT_EQ(cluster.load(2, segment, 7), 0);
+  EXPECT_EQ(cluster.load(2, segment, 8), std::nullopt);
+}
+
 INSTANTIATE_TEST_SUITE_P(, DestroyedPages, testing::Bool());
 
 }  // namespace
