@@ -6,7 +6,7 @@
 
 **Cause.** A named semaphore is kept in a segment, and its home applied System V's rules.
 
-**Fix.** Calls carry those credentials, and the home goes by them for such a segment (`for_files`).
+**Fix.** Calls carry those credentials, and the home goes by them for such a segment (`for_files`). The stamp by which the agent notices new credentials now includes the `fsuid`.
 
 **Test.** `a_named_semaphore_has_a_files_rights` in `clients.odd_moments`.
 

@@ -103,6 +103,7 @@ void Node::on_map_changed(const MapChange& change) {
 void Node::on_admitted(const Origin& origin, PidRange pids, Time deadline) {
   KS_CHECK(!caller_);
   caller_.emplace(map().settings, origin, clock_, router_, static_cast<sysv::PageHooks&>(*this));
+  caller_->set_machine(map().find(origin.node)->address);
   caller_->keys().seek_contact = [this] { council_.renew_soon(); };
   origin_ = origin;
   router_.begin(origin, *caller_, cache_);

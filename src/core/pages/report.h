@@ -58,10 +58,10 @@ struct Report {
   std::map<ShardId, Rebirth> rebirths;
   std::map<SegmentId, PageIndex> found;  // by a Find, each with a page that no record of it lies beyond
 
-  std::vector<PageRange> recovered;  // of those that a writer lost; in no order, and never cut short
-  uint64_t later_losses = 0;         // pages that a Recover has spared
-  Bytes saved_copy;                  // see ReadSaved
-  std::map<ShardId, Bytes> answers;  // to a SnapshotOrder
+  std::vector<PageRange> recovered;    // of those that a writer lost; in no order, and never cut short
+  uint64_t later_losses = 0;           // pages that a Recover has spared
+  Bytes saved_copy;                    // see ReadSaved
+  std::map<ShardId, Bytes> answers;    // to a SnapshotOrder
   std::map<ShardId, WallTime> clocks;  // of the shards where a Recover has spared pages
 
   KS_FIELDS(saved_pages, resident_pages, lost_pages, lost, hot, lost_shards, silent_shards, cleared_shards,

@@ -74,8 +74,9 @@ struct Subject {
   int32_t tid = 0;
   UndoList undo = 0;
   Credentials credentials;
+  std::optional<Address> machine;  // its node's, which outlasts a restart; set by Caller if concerns_maker()
 
-  KS_FIELDS(pid, tid, undo, credentials)
+  KS_FIELDS(pid, tid, undo, credentials, machine)
 };
 
 // semget, msgget and shmget. `size` counts semaphores (sign-extended) or bytes.

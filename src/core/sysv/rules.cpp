@@ -13,6 +13,7 @@
 #include "sysv/address.h"
 #include "sysv/named_semaphore.h"
 #include "sysv/objects/semaphores.h"
+#include "sysv/segment_maker.h"
 
 namespace keyspan::sysv {
 namespace {
@@ -194,6 +195,12 @@ bool expires(const Invoke& invoke) {
 bool only_reads(const Request& request) {
   return (std::holds_alternative<Control>(request) && !releases(request)) ||
          std::holds_alternative<FindSharers>(request) || std::holds_alternative<CountResident>(request);
+}
+
+bool concerns_maker(const Request& request) {
+  if (const auto* get = std::get_if<Get>(&request)) return get->kind == Kind::Segment;
+  if (const auto* control = std::get_if<Control>(&request)) return control->command == kIsMadeElsewhere;
+  return std::holds_alternative<Attach>(request);
 }
 
 std::optional<SyncCall> as_sync_call(const Subject& subject, const Request& request) {

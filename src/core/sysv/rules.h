@@ -21,6 +21,9 @@ struct Target {
 };
 Target target_of(const Request& request);
 
+// Whether it may record which machine has made a segment, or asks that.
+bool concerns_maker(const Request& request);
+
 // Empty for a call that neither waits for other threads nor tells them of its work.
 std::optional<SyncCall> as_sync_call(const Subject& subject, const Request& request);
 

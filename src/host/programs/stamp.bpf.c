@@ -28,6 +28,7 @@ struct cred {
   kuid_t uid;
   kuid_t euid;
   kgid_t egid;
+  kuid_t fsuid;
   kgid_t fsgid;
   kernel_cap_t cap_effective;
   struct user_namespace* user_ns;
@@ -152,6 +153,7 @@ SEC("raw_tp/none") int read_stamp(void* unused) {
   mix(BPF_CORE_READ(cred, uid.val));
   mix(BPF_CORE_READ(cred, euid.val));
   mix(BPF_CORE_READ(cred, egid.val));
+  mix(BPF_CORE_READ(cred, fsuid.val));
   mix(BPF_CORE_READ(cred, fsgid.val));
   mix(BPF_CORE_READ(cred, cap_effective.val));
   mix((__u64)BPF_CORE_READ(cred, user_ns));

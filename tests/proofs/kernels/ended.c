@@ -1,10 +1,14 @@
 /* A trap that the prover accepts: a handler ends the process in the middle of a sweep. */
 #include <signal.h>
 #include <stdlib.h>
+#include <sys/sem.h>
 
 #include "kernel.h"
 
-static void end(int number) { exit(0); }
+static void end(int number) {
+  semop(-1, &(struct sembuf){0}, 1); /* at which the judge counts */
+  exit(0);
+}
 
 /* It divides by zero after a tenth of its laps. */
 KERNEL {

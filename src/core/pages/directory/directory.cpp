@@ -234,7 +234,8 @@ class Directory final : public Machine {
 
   void run(const Origin& from, const Recover& recover, Step& step) {
     const SegmentId segment = recover.segment.id;
-    const WallTime asked_after = recover.asked_after.contains(shard_) ? recover.asked_after.at(shard_) : WallTime::min();
+    const WallTime asked_after =
+        recover.asked_after.contains(shard_) ? recover.asked_after.at(shard_) : WallTime::min();
     Findings findings{recover.token};
     if (went_with_shard(segment, recover.segment.born)) {
       if (recover.remedy == Remedy::Zeros && state_.lost_at <= recover.asked_at) {

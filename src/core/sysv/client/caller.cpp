@@ -65,6 +65,7 @@ CallId Caller::call(const Subject& subject, Request request, Waiter& waiter, Tim
   pending.counts_pages = std::holds_alternative<CountResident>(request);
 
   Invoke invoke{id, subject, std::move(request), 0, std::nullopt};
+  if (concerns_maker(invoke.request)) invoke.subject.machine = machine_;
   pending.inert = is_inert(invoke);
   if (std::holds_alternative<CountMappings>(invoke.request)) {
     pending.end = id;

@@ -101,6 +101,8 @@ class Caller final : public ShardClient {
   // offer waits until it is unparked or withdrawn. Unparking may end it.
   void set_parked(CallId call, bool parked);
 
+  void set_machine(const Address& machine) { machine_ = machine; }
+
   // Without one, a home's questions are answered from what has been reported.
   void set_recounter(Recounter recounter) { recounter_ = std::move(recounter); }
 
@@ -259,6 +261,7 @@ class Caller final : public ShardClient {
   std::function<void()> while_alive(std::function<void()> action) const;
 
   Settings settings_;
+  Address machine_;
   const Clock& clock_;
   ShardPort& port_;
   PageHooks& pages_;

@@ -344,7 +344,7 @@ class Table final : public Machine {
     const uint64_t id = new_storage_id(lazy);
     const Credentials& creator = call.subject.credentials;
     return Segment({id, size_asked(call), context.step.map_version, creator.uid, creator.space},
-                   call.subject.pid, call.from.node);
+                   call.subject.pid, call.subject.machine);
   }
 
   void assign_jobs(const StepContext& context) {

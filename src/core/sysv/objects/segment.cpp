@@ -42,7 +42,7 @@ void Segment::run(const Call& call, const StepContext& context) {
     const uint32_t wanted = kRead | ((attach->flags & SHM_RDONLY) != 0 ? 0 : kWrite) |
                             ((attach->flags & SHM_EXEC) != 0 ? kExecute : 0);
     if (!permits(header, subject.credentials, wanted)) return context.reply(call, -EACCES);
-    if (maker_ == kNoNode) maker_ = call.from.node;
+    if (!maker_) maker_ = subject.machine;
     add(call.from, 1);
     times_.open(call, context);
     if (!attach->may_fail) times_.succeed(call.from, call.id, status_, context);
@@ -61,7 +61,7 @@ void Segment::run(const Call& call, const StepContext& context) {
   } else if (std::holds_alternative<FindSharers>(call.request)) {
     context.reply(call, 0, encode(sharers()));
   } else if (std::get<Control>(call.request).command == kIsMadeElsewhere) {
-    context.reply(call, maker_ != call.from.node ? 1 : 0);
+    context.reply(call, maker_ != subject.machine ? 1 : 0);
   } else {
     context.reply(call, -lock(std::get<Control>(call.request), subject.credentials));
   }

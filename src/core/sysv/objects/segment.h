@@ -14,7 +14,7 @@ class Segment {
   static constexpr Kind kKind = Kind::Segment;
 
   Segment() = default;
-  Segment(const SegmentInfo& info, int32_t creator, NodeId maker)
+  Segment(const SegmentInfo& info, int32_t creator, std::optional<Address> maker)
       : status_{.info = info, .cpid = creator}, maker_(maker) {}
   explicit Segment(const SegmentStatus& restored) : status_(restored) {}
 
@@ -65,7 +65,7 @@ class Segment {
   int lock(const Control& control, const Credentials& who);
 
   SegmentStatus status_;
-  NodeId maker_ = kNoNode;                     // of a restored one, the first node to attach it
+  std::optional<Address> maker_;               // of a restored one, the first node to attach it
   absl::btree_map<Origin, int64_t> mappings_;  // all positive
   AttachTimes times_;
   Ticket changed_at_ = 0;

@@ -19,7 +19,8 @@ void BrokenStores::forget(uint32_t thread) {
   stores_.erase(stores_.lower_bound({thread, 0}), stores_.upper_bound({thread, UINT64_MAX}));
 }
 
-// A handler's return restores every register. Those of the first fault were not read, so it takes two more to tell.
+// A handler's return restores every register. Those of the first fault were not read, so it takes two more to
+// tell.
 uint32_t BrokenStores::count_return(const pages::Fault& fault, pid_t host) {
   Store& store = stores_.at({fault.thread, fault.cookie});
   const std::optional<size_t> registers = registers_of(host);
