@@ -667,3 +667,26 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [workers-oom-stops-node](bugs/workers-oom-stops-node.md) | One spread worker's OOM kill stopped its node's agent |
 - [A hung log turned one crash into two](bugs/hung-log-loses-shards.md)
 - [A substitute voter exited after a whole restart](bugs/substitute-voter-exits.md)
+- [A thread that was cancelled in a detour ran no destructor](bugs/cancel-skips-destructors.md)
+- [A clean-up by pattern misses a dead machine's named semaphore](bugs/cleanup-misses-named-lock.md)
+- [A child that a handler forked during a call could crash](bugs/handlers-child-crashes.md)
+- [A jump out of msgrcv made a thread deaf to cancellation](bugs/jump-stops-cancel.md)
+- [A key file that only the master's machine has splits a job](bugs/key-file-only-on-master.md)
+- [A killed poster left a waiter asleep](bugs/killed-poster-strands-waiter.md)
+- [A libc that was far from the shim kept its own waits](bugs/large-library-loses-page.md)
+- [musl's sleepers kept the right to write](bugs/musl-wait-loses-page.md)
+- [A named semaphore had a segment's rights, not a file's](bugs/named-semaphore-ignores-file-rights.md)
+- [A thread in another pid namespace could hang its namesake's fault](bugs/namesake-hangs-others-fault.md)
+- [`ftok` on NFS gave the key of a file that had been replaced](bugs/nfs-ftok-is-stale.md)
+- [A sleeper that lost the race for a post put its page at risk](bugs/other-waiters-post-loses-page.md)
+- [A program that mounted its own `/proc` saw no objects](bugs/own-proc-lists-nothing.md)
+- [A node's own segment counted as another's](bugs/own-segment-looks-foreign.md)
+- [Without `/proc`, two jobs' relative paths gave one key](bugs/relative-ftok-without-proc.md)
+- [A second `shmdt` could unmap a named semaphore](bugs/second-shmdt-unmaps-semaphore.md)
+- [A child's `sem_open` could hang on the loader's lock](bugs/sem-open-hangs-after-fork.md)
+- [A timer whose handler made a call starved a store](bugs/ticks-starve-write.md)
+- [A handler made libc write the lock on which it slept](bugs/timed-wait-loses-page.md)
+- [An unlock sent the first thread's signal to another](bugs/unlock-redirects-signal.md)
+- [A shard finished a restartable sequence](bugs/visit-commits-rseq.md)
+- [A shard made stores that a protection key forbade](bugs/visit-ignores-protection-key.md)
+- [An early load passed a sibling's membarrier](bugs/visit-passes-membarrier.md)
