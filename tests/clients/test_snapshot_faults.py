@@ -234,3 +234,35 @@ def test_a_saving_shutdown_whose_holds_have_ended_stops_nothing(stopped, tmp_pat
         eventually(lambda: site.cluster.ask_agent(3, "status")["serving"])
         assert finish(shutdown) == 1
         assert len(site.objects("default")) == 1
+
+
+RECEIVER = r"""
+#include <stdio.h>
+#include <sys/msg.h>
+#include <sys/shm.h>
+int main(int count, char** words) {
+  int queue = msgget(1, IPC_CREAT | 0600);
+  struct { long type, number; } own = {1}, *shared = shmat(shmget(1, 16, IPC_CREAT | 0600), 0, 0);
+  if (count > 1) return msgrcv(queue, &own, 8, 0, 0) != 8 || own.number != shared->number + 1;
+  for (;;) {
+    if (++own.number == 9) puts(""), fflush(stdout);
+    if (msgsnd(queue, &own, 8, 0) != 0 || (own.number > 1 && msgrcv(queue, shared, 8, 0, 0) != 8)) return 1;
+  }
+}
+"""
+
+
+@pytest.mark.parametrize("linking", ["pie", "static"])
+def test_a_message_for_a_segment_is_saved_there_or_in_its_queue(site, tmp_path, linking):
+    program = tmp_path / "receiver"
+    subprocess.run(["cc", f"-{linking}", "-xc", "-o", program, "-"], input=RECEIVER, text=True, check=True)
+    with site.start(linking, 1, ["sh", "-c", 'echo $$; read line; exec "$0"', program]) as job:
+        pid = read_line(job.stdout).strip()
+        print(file=job.stdin, flush=True)
+        read_line(job.stdout)
+        for turn in range(8):
+            site.perl(None, 1, f"kill {'STOP' if turn % 2 == 0 else 'CONT'} => {pid}")
+            site.space("snapshot", linking, tmp_path, "--wait", 60)
+            site.space("restore", tmp_path, "--as", f"{linking}{turn}", "--renumber")
+            site.run(f"{linking}{turn}", 0, [program, "check"])
+    site.space("remove", linking)

@@ -60,6 +60,7 @@ void SpaceCopy::begin_attempt() {
   retry_at_ = kNever;
   ask_objects(ObjectStep::Survey, {}, [this](const Statuses& objects) {
     for (const auto& [shard, segments] : segments_in(objects)) page_shards_.insert(shard);
+    for (const auto& [shard, status] : objects) has_transits_ |= status.has_had_transits;
     flush();
   });
 }
@@ -83,14 +84,15 @@ void SpaceCopy::bar_locks(std::vector<int32_t> holders) {
   });
 }
 
-// Pages come first, since their saves can wait for a dying process's last call.
+// Pages come first, since their saves can wait for a dying process's last call. But a message on its way into a
+// segment surely waits for a page.
 void SpaceCopy::hold() {
-  ask_pages(PageStep::Hold, {}, [this](const Answers&) {
-    ask_objects(ObjectStep::Hold, {}, [this](const Statuses&) {
-      ask_objects(ObjectStep::Survey, {}, std::bind_front(&SpaceCopy::take_objects, this),
-                  sysv::kSpacesShard);
-    });
-  });
+  const auto survey = [this](const auto&) {
+    ask_objects(ObjectStep::Survey, {}, std::bind_front(&SpaceCopy::take_objects, this), sysv::kSpacesShard);
+  };
+  if (has_transits_)
+    return ask_objects(ObjectStep::Hold, {}, [this, survey](const Statuses&) { ask_pages(PageStep::Hold, {}, survey); });
+  ask_pages(PageStep::Hold, {}, [this, survey](const Answers&) { ask_objects(ObjectStep::Hold, {}, survey); });
 }
 
 // The instant is that of the directory's answer, when every shard is still.

@@ -83,6 +83,7 @@ class SpaceCopy {
   std::shared_ptr<bool> attempt_;
   std::set<ShardId> page_shards_;  // that take part
   Duration longest_hold_;
+  bool has_transits_ = false;
   Time retry_at_ = kNever;
   std::optional<Time> paused_at_;
   Duration pause_{};

@@ -123,8 +123,9 @@ struct Receive {
   int64_t type = 0;
   int64_t capacity = 0;
   int32_t flags = 0;
+  bool into_segment = false;  // if it succeeds, Caller::confirm_stored must follow
 
-  KS_FIELDS(id, type, capacity, flags)
+  KS_FIELDS(id, type, capacity, flags, into_segment)
 };
 
 // semctl, msgctl and shmctl. `input` is what IPC_SET and SETALL read from the program. Only the set knows

@@ -110,6 +110,7 @@ struct Update {
     Withdraw,  // the thread is dead or stopped
     Alive,     // answers an AskAlive
     TimeOut,   // answers an Asleep
+    Stored,    // a receive into a segment has put its message there, or never will
   };
 
   Kind kind = Kind::Set;

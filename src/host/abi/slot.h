@@ -73,7 +73,7 @@ enum class Op : uint32_t {
   Device,     // flags: a device; value, size: its mount's two ids. See abi/device_table.h; the result is the
               // user
   Unshare,    // after unshare(CLONE_SYSVSEM)
-  Announce,   // the slot has an open Intent
+  Announce,   // the slot has an open Intent, or the last call's message is in its segment
   Detached,   // answer once the homes know what is mapped here
   Pager,      // the data is a pager::Request
   Signalled,  // id: as for kill, on this node. Answer once the calls that the signal ends are settled
@@ -106,7 +106,7 @@ struct Frame {
   Op op{};
   int32_t id = 0;        // or the key
   int32_t flags = 0;     // or the command
-  int32_t number = 0;    // of a semaphore
+  int32_t number = 0;    // of a semaphore; for msgrcv, 1 if its buffer is in a segment
   int64_t value = 0;     // a message's type, or for SETVAL
   uint64_t size = 0;     // of a new object, or of a receive buffer
   int64_t timeout = -1;  // nanoseconds left; negative for none

@@ -65,6 +65,7 @@ void Dispatcher::dismiss(const Key& key) {
   if (thread->call && thread->call->ioctl) call_file_.abort(*thread->call->ioctl);
   forget_call(*thread);
   precedence_.end(*thread);
+  end_transit(key);
   thread_table_.remove(key);
   if (call != 0) caller_.withdraw(call);
 }
@@ -95,6 +96,7 @@ void Dispatcher::sweep(size_t count) {
   return_call_files();
   give_up_sleep_checks();
   review_parked();
+  review_transits();
   for (count = std::min(count, thread_table_.size()); count > 0; --count) {
     if (Thread* thread = sweep_one()) review(*thread);
   }
@@ -189,6 +191,7 @@ void Dispatcher::start(Thread& thread, const Ioctl& ioctl, Time now) {
   thread.call = Thread::Call{
       .serial = ++last_serial_, .op = frame.op, .start = now, .ioctl = ioctl, .handled = frame.handled != 0};
   if (ioctl.interrupted) note_interrupt(thread);
+  if (frame.op != Op::Measure && frame.op != Op::Fetch) end_transit({thread.process.id, thread.host_tid});
   if (names_object(frame.op)) {
     precedence_.end(thread);
     thread.slot->announce({});
@@ -285,6 +288,7 @@ void Dispatcher::forward(Thread& thread, const Frame& frame) {
   call.inert = !may_sleep(frame.op) && !sysv::needs_live_thread(*request);
   call.id = caller_.call(thread.subject, std::move(*request), *this, thread.stamp.alarm(call.start));
   calls_[call.id] = &thread;
+  if (frame.op == Op::Msgrcv && frame.number != 0) into_segments_[call.id] = frame.id;
   if (call.handled) interrupt(thread, Disturbance::Handler);
 }
 
@@ -320,6 +324,7 @@ std::function<void(int)> Dispatcher::finish_later(const Thread& thread, int64_t 
 }
 
 void Dispatcher::on_result(sysv::CallId call, sysv::Result result) {
+  begin_transit(call, result);
   const auto found = calls_.find(call);
   if (found == calls_.end()) return;
   Thread& thread = *found->second;

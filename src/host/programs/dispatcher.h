@@ -85,6 +85,11 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   bool has_strayed(Thread& thread);
   void withdraw(Thread& thread, Disturbance why);
 
+  // In dispatcher_transits.cpp.
+  void begin_transit(sysv::CallId receive, const sysv::Result& result);
+  void end_transit(const Key& key);
+  void review_transits();
+
   void give_up_sleep_checks();  // in dispatcher_states.cpp
 
   void on_result(sysv::CallId call, sysv::Result result) override;
@@ -129,6 +134,8 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
 
   ThreadTable thread_table_;
   absl::flat_hash_map<sysv::CallId, Thread*> calls_;
+  absl::flat_hash_map<sysv::CallId, int32_t> into_segments_;  // open receives, and their queues
+  absl::btree_map<Key, std::pair<int32_t, sysv::CallId>> transits_;
   std::vector<Ioctl> arrivals_;  // not yet started, in the kernel's order
   bool has_new_arrivals_ = false;
   std::vector<pid_t> woken_;  // host tids of threads to review

@@ -265,6 +265,10 @@ void Caller::confirm_attach(int32_t segment, CallId attach) {
   port_.submit(shard_of_id(settings_, segment), encode_command(AttachNews{segment, attach, 0}));
 }
 
+void Caller::confirm_stored(int32_t queue, CallId receive) {
+  port_.submit(shard_of_id(settings_, queue), encode_command(Update{Kind::Queue, queue, receive, Update::Verb::Stored}));
+}
+
 void Caller::set_frozen(bool frozen) {
   frozen_ = frozen;
   if (!frozen) {

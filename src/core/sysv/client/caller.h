@@ -109,6 +109,9 @@ class Caller final : public ShardClient {
   // The program has mapped what an Attach with `may_fail` gave it. Nothing need wait for this.
   void confirm_attach(int32_t segment, CallId attach);
 
+  // A receive into a segment has put its message there, or never will. Snapshots wait for this.
+  void confirm_stored(int32_t queue, CallId receive);
+
   // The list's last user has ended, and its calls have been interrupted. Applies the adjustments once
   // those calls are settled. If nobody can see the end before `undone` is called, nothing else waits for it.
   void end_undo_list(UndoList list, int32_t pid, std::function<void()> undone = nullptr);

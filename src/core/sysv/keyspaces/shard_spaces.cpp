@@ -31,6 +31,7 @@ Configured ShardSpaces::answer(const SpaceConfig& config) const {
 }
 
 void ShardSpaces::forget(const SpaceRange& spaces) {
+  transits_.forget(spaces);
   for (auto at = configs_.lower_bound(spaces.first); at != configs_.end() && at->first <= spaces.last;)
     at = used_.contains(at->first) ? std::next(at) : configs_.erase(at);
 }

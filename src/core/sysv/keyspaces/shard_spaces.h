@@ -6,6 +6,7 @@
 #include <map>
 
 #include "sysv/keyspaces/space_protocol.h"
+#include "sysv/snapshots/transits.h"
 
 namespace keyspan::sysv {
 
@@ -49,8 +50,9 @@ class ShardSpaces {
   bool is_still(KeySpaceId space) const { return still_.contains(space); }
   const absl::btree_set<KeySpaceId>& still() const { return still_; }
   void set_still(absl::btree_set<KeySpaceId> spaces) { still_ = std::move(spaces); }
+  Transits& transits() { return transits_; }
 
-  KS_FIELDS(configs_, used_, still_)
+  KS_FIELDS(configs_, used_, still_, transits_)
 
  private:
   struct Config {
@@ -76,6 +78,7 @@ class ShardSpaces {
   std::map<KeySpaceId, Config> configs_;
   absl::btree_map<KeySpaceId, Use> used_;
   absl::btree_set<KeySpaceId> still_;
+  Transits transits_;
 };
 
 }  // namespace keyspan::sysv

@@ -316,6 +316,7 @@ void MessageQueue::commit(const std::deque<Delivery>::const_iterator& claimed, c
   const Call& call = sleeper(delivery.receiver).call;
   const int32_t pid = delivery.is_handed_over() ? call.subject.tid : call.subject.pid;  // as on Linux
   const int64_t size = size_received(messages_.at(delivery.message).text, receive_of(call));
+  if (receive_of(call).into_segment) context.spaces.transits().begin(header.space, call.from, call.id);
   remove(delivery.message, {pid, context.now(), delivery.number});
   finish(delivery.receiver, size, {}, context);
 }

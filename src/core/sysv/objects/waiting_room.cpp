@@ -45,6 +45,7 @@ void WaitingRoom::update(const Origin& from, const Update& update, const StepCon
       if (asked.sleep != 0 && asked.sleep == update.offer.number) time_out(ticket, context);
       return;
     case Update::Verb::Resume:
+    case Update::Verb::Stored:
       return;
   }
 }

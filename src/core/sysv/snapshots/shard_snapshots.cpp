@@ -124,6 +124,10 @@ std::vector<Call>::iterator ShardSnapshots::find_held(const Origin& from, CallId
 }
 
 bool ShardSnapshots::update(const Origin& from, const Update& update, const StepContext& context) {
+  if (update.verb == Update::Verb::Stored) {
+    context.spaces.transits().end(from, update.call);
+    return true;
+  }
   const auto call = find_held(from, update.call);
   if (call == held_.end()) return false;
   if (update.verb == Update::Verb::Interrupt) {
@@ -168,7 +172,8 @@ bool ShardSnapshots::has_offers(KeySpaceId space) const {
 
 void ShardSnapshots::end_step(const StepContext& context) {
   for (auto& [id, copy] : copies_) {
-    if (copy.unanswered == 0 || (copy.holds_calls() && has_offers(copy.space))) continue;
+    if (copy.unanswered == 0) continue;
+    if (copy.holds_calls() && (has_offers(copy.space) || context.spaces.transits().has_open(copy.space))) continue;
     answer_hold(copy, context);
     context.spaces.set_still(still_spaces());
     if (checks_every_step) copy.when_still = objects_of(copy.space);
@@ -220,7 +225,7 @@ CopyStatus ShardSnapshots::advance(const Origin& from, const Copy& order, const 
     return {};
   }
   if (order.step == Copy::Step::Survey)
-    return {.segments = segments_of(order), .space = contents_.directory.record_of(order.who.space)};
+    return {.segments = segments_of(order), .space = contents_.directory.record_of(order.who.space), .has_had_transits = context.spaces.transits().has_had(order.who.space)};
   const SpaceCopy& last = copies_[order.id];
   CopyStatus status{.was_held = last.step == Copy::Step::Hold && last.is_still()};
   Bytes when_still = last.when_still;
@@ -350,6 +355,7 @@ void ShardSnapshots::set_standing(const Origin& node, Standing standing, const S
     if (copy.taker == node && copy.step != Copy::Step::Keep) copy.step = Copy::Step::End;
   }
   if (standing != Standing::Expelled) return;
+  context.spaces.transits().expel(node);
   drop_copies([&](const SpaceCopy& copy) { return copy.taker == node; }, context);
   std::erase_if(held_, [&](const Call& call) { return call.from == node; });
 }

@@ -40,8 +40,9 @@ struct CopyStatus {
   std::vector<SegmentInfo> segments;
   uint64_t pieces = 0;
   std::optional<SpaceRecord> space;  // only from kSpacesShard
+  bool has_had_transits = false;
 
-  KS_FIELDS(was_held, is_forbidden, holders, segments, pieces, space)
+  KS_FIELDS(was_held, is_forbidden, holders, segments, pieces, space, has_had_transits)
 };
 
 // Answered with Done, whose data is an encoded std::vector<snapshot::Record>, or empty if the copy is gone.

@@ -9,6 +9,7 @@
 #include "shim/files/ftok.h"
 #include "shim/ipc/exchange.h"
 #include "shim/ipc/lock_limit.h"
+#include "shim/memory/segment_door.h"
 #include "shim/runtime/agent.h"
 #include "shim/runtime/own_memory.h"
 #include "shim/signals/cancellation.h"
@@ -27,6 +28,7 @@ long call(long number, Arguments... arguments) {
 // A set has at least as many values as a semget asked for, which often saves SETALL a trip.
 long exchange_call(Exchange& exchange, const SystemCall& call, bool (*is_cancelled)() = nullptr) {
   const bool sets_all = call.number == SYS_semctl && static_cast<int32_t>(call.arguments[2]) == SETALL;
+  const bool into_segment = call.number == SYS_msgrcv && touches_segment(call.arguments[1], call.arguments[2] + sizeof(long));
   size_t values = 0;
   for (OwnMemory memory;;) {
     bool is_outdated = false;
@@ -37,6 +39,7 @@ long exchange_call(Exchange& exchange, const SystemCall& call, bool (*is_cancell
           sets_all && values == 0 && seat.last_set == static_cast<int32_t>(call.arguments[0]);
       const size_t guess = std::exchange(seat.last_set_size, 0);
       const long error = guesses && marshal.pack(guess) == 0 ? 0 : marshal.pack(values);
+      if (into_segment) frame.number = 1;
       output = marshal.output();
       is_outdated = error != 0 && seat.slot->outdated.load() != 0;
       return error;
@@ -46,6 +49,7 @@ long exchange_call(Exchange& exchange, const SystemCall& call, bool (*is_cancell
       give_up_slot();
       continue;
     }
+    if (into_segment && (result >= 0 || result == -EFAULT)) tell_agent({.op = programs::Op::Announce});
     if (!sets_all || result <= 0) return result;
     values = result;
   }

@@ -1,0 +1,30 @@
+// Tells a queue's home when a message has reached its receiver's segment; see sysv::Transits. The kernel copies it
+// after the agent's answer, so the shim then makes one more call.
+
+#include "programs/dispatcher.h"
+
+namespace keyspan::programs {
+
+void Dispatcher::begin_transit(sysv::CallId receive, const sysv::Result& result) {
+  const auto queue = into_segments_.extract(receive);
+  if (!queue || result.value < 0) return;
+  const auto found = calls_.find(receive);
+  if (found == calls_.end()) return caller_.confirm_stored(queue.mapped(), receive);
+  transits_[{found->second->process.id, found->second->host_tid}] = {queue.mapped(), receive};
+}
+
+void Dispatcher::end_transit(const Key& key) {
+  if (const auto transit = transits_.extract(key)) caller_.confirm_stored(transit.mapped().first, transit.mapped().second);
+}
+
+// A stop, or a handler that jumps, can keep that call from coming.
+void Dispatcher::review_transits() {
+  for (const auto& [key, transit] : decltype(transits_)(transits_)) {
+    const Thread& thread = *thread_table_.find(key);
+    if (thread.call || thread.unclaimed) continue;
+    const std::optional<proc::Status> status = proc::status(thread.host_tid);
+    if (!status || status->stopped || proc::sleeps_by_itself(node_proc_, thread.subject.tid)) end_transit(key);
+  }
+}
+
+}  // namespace keyspan::programs
