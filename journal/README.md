@@ -690,3 +690,5 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A shard finished a restartable sequence](bugs/visit-commits-rseq.md)
 - [A shard made stores that a protection key forbade](bugs/visit-ignores-protection-key.md)
 - [An early load passed a sibling's membarrier](bugs/visit-passes-membarrier.md)
+- [Direct reads defeat a snapshot](bugs/direct-reads-defeat-snapshot.md)
+- [A snapshot lost a message on its way into a segment](bugs/save-splits-msgrcv.md)

@@ -84,15 +84,17 @@ void SpaceCopy::bar_locks(std::vector<int32_t> holders) {
   });
 }
 
-// Pages come first, since their saves can wait for a dying process's last call. But a message on its way into a
-// segment surely waits for a page.
+// Pages come first, since their saves can wait for a dying process's last call. But a message on its way into
+// a segment surely waits for a page.
 void SpaceCopy::hold() {
   const auto survey = [this](const auto&) {
     ask_objects(ObjectStep::Survey, {}, std::bind_front(&SpaceCopy::take_objects, this), sysv::kSpacesShard);
   };
   if (has_transits_)
-    return ask_objects(ObjectStep::Hold, {}, [this, survey](const Statuses&) { ask_pages(PageStep::Hold, {}, survey); });
-  ask_pages(PageStep::Hold, {}, [this, survey](const Answers&) { ask_objects(ObjectStep::Hold, {}, survey); });
+    return ask_objects(ObjectStep::Hold, {},
+                       [this, survey](const Statuses&) { ask_pages(PageStep::Hold, {}, survey); });
+  ask_pages(PageStep::Hold, {},
+            [this, survey](const Answers&) { ask_objects(ObjectStep::Hold, {}, survey); });
 }
 
 // The instant is that of the directory's answer, when every shard is still.

@@ -1,5 +1,5 @@
-// Tells a queue's home when a message has reached its receiver's segment; see sysv::Transits. The kernel copies it
-// after the agent's answer, so the shim then makes one more call.
+// Tells a queue's home when a message has reached its receiver's segment; see sysv::Transits. The kernel
+// copies it after the agent's answer, so the shim then makes one more call.
 
 #include "programs/dispatcher.h"
 
@@ -14,7 +14,8 @@ void Dispatcher::begin_transit(sysv::CallId receive, const sysv::Result& result)
 }
 
 void Dispatcher::end_transit(const Key& key) {
-  if (const auto transit = transits_.extract(key)) caller_.confirm_stored(transit.mapped().first, transit.mapped().second);
+  if (const auto transit = transits_.extract(key))
+    caller_.confirm_stored(transit.mapped().first, transit.mapped().second);
 }
 
 // A stop, or a handler that jumps, can keep that call from coming.
@@ -22,8 +23,8 @@ void Dispatcher::review_transits() {
   for (const auto& [key, transit] : decltype(transits_)(transits_)) {
     const Thread& thread = *thread_table_.find(key);
     if (thread.call || thread.unclaimed) continue;
-    const std::optional<proc::Status> status = proc::status(thread.host_tid);
-    if (!status || status->stopped || proc::sleeps_by_itself(node_proc_, thread.subject.tid)) end_transit(key);
+    if (job_control_of(thread.host_tid).is_stopped || proc::sleeps_by_itself(node_proc_, thread.subject.tid))
+      end_transit(key);
   }
 }
 

@@ -78,7 +78,8 @@ std::optional<sysv::Request> to_request(const Frame& frame, std::span<const std:
       return sysv::Send{frame.id, frame.value, copy_bytes(input.data(), input.size()), frame.flags};
     case Op::Msgrcv:
       if (frame.size > INT64_MAX) return std::nullopt;
-      return sysv::Receive{frame.id, frame.value, static_cast<int64_t>(frame.size), frame.flags, frame.number != 0};
+      return sysv::Receive{frame.id, frame.value, static_cast<int64_t>(frame.size), frame.flags,
+                           frame.number != 0};
     case Op::Resident:
       return sysv::CountResident{frame.id};
     case Op::Ftok:

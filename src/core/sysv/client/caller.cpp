@@ -266,7 +266,8 @@ void Caller::confirm_attach(int32_t segment, CallId attach) {
 }
 
 void Caller::confirm_stored(int32_t queue, CallId receive) {
-  port_.submit(shard_of_id(settings_, queue), encode_command(Update{Kind::Queue, queue, receive, Update::Verb::Stored}));
+  port_.submit(shard_of_id(settings_, queue),
+               encode_command(Update{Kind::Queue, queue, receive, Update::Verb::Stored}));
 }
 
 void Caller::set_frozen(bool frozen) {

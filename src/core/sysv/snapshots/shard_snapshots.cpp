@@ -173,7 +173,8 @@ bool ShardSnapshots::has_offers(KeySpaceId space) const {
 void ShardSnapshots::end_step(const StepContext& context) {
   for (auto& [id, copy] : copies_) {
     if (copy.unanswered == 0) continue;
-    if (copy.holds_calls() && (has_offers(copy.space) || context.spaces.transits().has_open(copy.space))) continue;
+    if (copy.holds_calls() && (has_offers(copy.space) || context.spaces.transits().has_open(copy.space)))
+      continue;
     answer_hold(copy, context);
     context.spaces.set_still(still_spaces());
     if (checks_every_step) copy.when_still = objects_of(copy.space);
@@ -225,7 +226,9 @@ CopyStatus ShardSnapshots::advance(const Origin& from, const Copy& order, const 
     return {};
   }
   if (order.step == Copy::Step::Survey)
-    return {.segments = segments_of(order), .space = contents_.directory.record_of(order.who.space), .has_had_transits = context.spaces.transits().has_had(order.who.space)};
+    return {.segments = segments_of(order),
+            .space = contents_.directory.record_of(order.who.space),
+            .has_had_transits = context.spaces.transits().has_had(order.who.space)};
   const SpaceCopy& last = copies_[order.id];
   CopyStatus status{.was_held = last.step == Copy::Step::Hold && last.is_still()};
   Bytes when_still = last.when_still;

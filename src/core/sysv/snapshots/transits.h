@@ -19,7 +19,9 @@ class Transits {
   void expel(const Origin& node) {
     absl::erase_if(open_, [&](const auto& each) { return each.first.first == node; });
   }
-  void forget(const SpaceRange& spaces) { spaces_.erase(spaces_.lower_bound(spaces.first), spaces_.upper_bound(spaces.last)); }
+  void forget(const SpaceRange& spaces) {
+    spaces_.erase(spaces_.lower_bound(spaces.first), spaces_.upper_bound(spaces.last));
+  }
 
   bool has_open(KeySpaceId space) const {
     return std::ranges::any_of(open_, [&](const auto& each) { return each.second == space; });

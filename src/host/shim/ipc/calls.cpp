@@ -28,7 +28,8 @@ long call(long number, Arguments... arguments) {
 // A set has at least as many values as a semget asked for, which often saves SETALL a trip.
 long exchange_call(Exchange& exchange, const SystemCall& call, bool (*is_cancelled)() = nullptr) {
   const bool sets_all = call.number == SYS_semctl && static_cast<int32_t>(call.arguments[2]) == SETALL;
-  const bool into_segment = call.number == SYS_msgrcv && touches_segment(call.arguments[1], call.arguments[2] + sizeof(long));
+  const bool into_segment =
+      call.number == SYS_msgrcv && touches_segment(call.arguments[1], call.arguments[2] + sizeof(long));
   size_t values = 0;
   for (OwnMemory memory;;) {
     bool is_outdated = false;
