@@ -63,6 +63,26 @@ bool gives_back(const Call& semop, const SemaphoreSet& set) {
   });
 }
 
+// Empty if the call is about its whole set.
+std::optional<absl::btree_set<int32_t>> semaphores_of(const Call& call) {
+  absl::btree_set<int32_t> numbers;
+  if (std::holds_alternative<Operate>(call.request)) {
+    for (const SemOp& op : ops_of(call)) numbers.insert(op.number);
+    return numbers;
+  }
+  constexpr std::array kAboutOne{GETVAL, SETVAL, GETPID, GETNCNT, GETZCNT};
+  const auto* control = std::get_if<Control>(&call.request);
+  if (control == nullptr || std::ranges::count(kAboutOne, control->command) == 0) return std::nullopt;
+  numbers.insert(control->number);
+  return numbers;
+}
+
+bool only_looks(const Call& call) {
+  constexpr std::array kLooks{GETVAL, GETPID, GETNCNT, GETZCNT, GETALL, IPC_STAT};
+  const auto* control = std::get_if<Control>(&call.request);
+  return control != nullptr && std::ranges::count(kLooks, control->command) != 0;
+}
+
 }  // namespace
 
 // A node's own calls go on, since a save may wait for them.
@@ -71,7 +91,8 @@ bool ShardSnapshots::must_wait(const Call& call) const {
   const KeySpaceId space = call.subject.credentials.space;
   return holds_all_calls(space) || std::ranges::any_of(copies_, [&](const auto& each) {
            const SpaceCopy& copy = each.second;
-           return copy.space == space && copy.step == Copy::Step::BarLocks && uses_undo(call.request) &&
+           return copy.space == space && copy.step == Copy::Step::BarLocks &&
+                  (uses_undo(call.request) || (only_looks(call) && would_miss_barred(call))) &&
                   !std::ranges::binary_search(copy.nesting, call.subject.pid) &&
                   !holders_in(contents_.sets, space).contains(call.subject.pid);
          });
@@ -84,21 +105,23 @@ bool ShardSnapshots::holds_all_calls(KeySpaceId space) const {
 }
 
 // A lock that is given back may pass, since a barred semop gets it just as well afterwards.
-std::vector<Call> ShardSnapshots::release_before(const Call& call) {
-  if (held_.empty() || std::holds_alternative<Get>(call.request)) return {};
+bool ShardSnapshots::would_miss_barred(const Call& call) const {
+  if (held_.empty() || std::holds_alternative<Get>(call.request)) return false;
   const auto target = target_of(call.request);
   const SemaphoreSet* set = target.kind == Kind::Set ? contents_.sets.find_object(target.id) : nullptr;
-  if (set == nullptr) return {};
-  if (std::holds_alternative<Operate>(call.request)) {
-    absl::btree_set<uint16_t> named;
-    for (const SemOp& op : ops_of(call)) named.insert(op.number);
-    const auto overlaps = [&](const Call& barred) {
-      return std::holds_alternative<Operate>(barred.request) && target_of(barred.request).id == target.id &&
-             std::ranges::any_of(ops_of(barred), [&](const SemOp& op) { return named.contains(op.number); });
-    };
-    if (gives_back(call, *set) || std::ranges::none_of(held_, overlaps)) return {};
-  }
-  std::vector<Call> earlier = release_set(target.id, set->header.space);
+  if (set == nullptr || (std::holds_alternative<Operate>(call.request) && gives_back(call, *set)))
+    return false;
+  const std::optional<absl::btree_set<int32_t>> named = semaphores_of(call);
+  return std::ranges::any_of(held_, [&](const Call& barred) {
+    return std::holds_alternative<Operate>(barred.request) && target_of(barred.request).id == target.id &&
+           std::ranges::any_of(ops_of(barred),
+                               [&](const SemOp& op) { return !named || named->contains(op.number); });
+  });
+}
+
+std::vector<Call> ShardSnapshots::release_before(const Call& call) {
+  if (!would_miss_barred(call)) return {};
+  std::vector<Call> earlier = release_set(target_of(call.request).id, call.subject.credentials.space);
   for (Call& barred : earlier) barred.expiry.reset();  // or it would come back behind the later call
   return earlier;
 }

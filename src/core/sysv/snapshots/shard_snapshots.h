@@ -43,7 +43,8 @@ class ShardSnapshots {
   std::vector<Call> release(const StepContext& context);
 
   // A semop that waits for an instant without locks seems to be asleep in its set. So it goes in, with the
-  // others of that set, before anything that could tell that it is not there.
+  // others of that set, before anything that could tell that it is not there. But a call that only looks
+  // waits behind it, unless its process holds a lock.
   std::vector<Call> release_before(const Call& call);
   std::vector<Call> release_before(const Origin& from, const Update& update);
 
@@ -93,6 +94,7 @@ class ShardSnapshots {
   };
 
   bool must_wait(const Call& call) const;
+  bool would_miss_barred(const Call& call) const;
   bool holds_all_calls(KeySpaceId space) const;
   std::vector<Call> release_set(int32_t set, KeySpaceId space);
   std::vector<Call>::iterator find_held(const Origin& from, CallId id);

@@ -140,7 +140,25 @@ TEST_F(Snapshots, NoCallCanTellThatASleeperIsBarredFromLocks) {
   c.settle();
   EXPECT_EQ(signalled.value(), -EINTR);
   call({}, take);
-  EXPECT_EQ(value({}, control(Kind::Set, set, GETNCNT)), 1);
+  const Thread& counter = call({}, control(Kind::Set, set, GETNCNT));
+  step(Copy::Step::End, shard_of_id(c.settings, set));
+  EXPECT_EQ(counter.value(), 1);
+}
+
+TEST_F(Snapshots, AMonitorLetsNobodyPastTheBarOnLocks) {
+  const int32_t set = sysv::make(c, Kind::Set, 2);
+  const ShardId home = shard_of_id(c.settings, set);
+  call({}, Operate{set, {{0, 1, 0}}});
+  step(Copy::Step::BarLocks, home);
+  const Thread& barred = call({}, Operate{set, {{0, -1, SEM_UNDO}}});
+  for (const int command : {GETVAL, SETVAL, GETNCNT})
+    EXPECT_EQ(value({}, control(Kind::Set, set, command, 1)), 0);
+  const Thread& reader = call({}, control(Kind::Set, set, GETVAL));
+  for (const int command : {GETALL, IPC_STAT}) call({}, control(Kind::Set, set, command));
+  step(Copy::Step::BarLocks, home);
+  EXPECT_FALSE(barred.value());
+  step(Copy::Step::End, home);
+  EXPECT_EQ(reader.value(), 0);
 }
 
 TEST_F(Snapshots, AFrozenDirectoryChangesOnlyAfterAThawOrAnExpulsion) {
