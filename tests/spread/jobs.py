@@ -55,7 +55,7 @@ def agree(cluster, folder, code, *options):
     done = cluster.job(master(code), *options)
     if not expected or done.stderr or places(folder) != ["away"] * count:
         pytest.fail(f"the job was not spread: {done.stderr}")
-    assert done.stdout == expected
+    assert done.stdout == expected, f"{done.stdout!r} is not {expected!r}"
 
 
 class SpreadCluster(LocalCluster):

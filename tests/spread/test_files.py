@@ -118,3 +118,51 @@ def test_two_nodes_have_their_own_mounts(folder, sources, other_store, place):
                 run("os.lseek(9, 0, 2); os.write(9, b'worker ')", mode); os.write(log, b"master ")
         """), "--loose-files", nodes="node1")
     assert ((folder / "store/log").read_text(), places(folder)) == ("worker master " * 3, [place] * 3)
+
+
+def test_a_forwarded_file_has_the_real_ones_identity(cluster, folder):
+    """By that, `cat * >all` refuses to copy its own output."""
+    agree(cluster, folder, """
+        wait(start('''
+        say([os.path.samestat(os.stat(each), os.stat("all")) for each in (9, "/dev/fd/9", os.open("/dev/fd/9", 0))])
+        os.system("stat -Lc %d,%i all /dev/fd/9 | uniq | wc -l")
+        ''', lambda: os.dup2(os.open("all", os.O_WRONLY | os.O_CREAT), 9)))
+    """)
+
+
+def test_a_worker_stops_appending(cluster, folder):
+    """As xz does, to leave holes."""
+    agree(cluster, folder, """
+        import fcntl
+        os.dup2(os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND), 9)
+        wait(start('''
+        import fcntl
+        for file in (9, os.open("/dev/fd/9", os.O_WRONLY | os.O_APPEND)):
+            os.write(file, b"a"); fcntl.fcntl(file, fcntl.F_SETFL, 0); os.lseek(file, 3, 2); os.write(file, b"b")
+        '''))
+        say(open("log", "rb").read(), fcntl.fcntl(9, fcntl.F_GETFL) & os.O_APPEND)
+    """)
+
+
+def test_a_worker_counts_its_unread_input(cluster, folder):
+    agree(cluster, folder, """
+        with open("data", "w") as file: file.write("0123456789")
+        wait(start('''
+        left = ctypes.c_int()
+        for _ in range(3): os.lseek(0, 4, 1); say(libc.ioctl(0, 0x541B, ctypes.byref(left)), left.value)
+        ''', lambda: os.dup2(os.open("data", 0), 0)))
+    """)
+
+
+def test_asynchronous_input_is_right_or_refused(cluster, folder):
+    (folder / "data").write_text("0123456789")
+    done = cluster.job(master("""
+        wait(start('''
+        import struct
+        context, got = ctypes.c_long(), ctypes.create_string_buffer(3)
+        request = ctypes.c_char_p(struct.pack("24x3Q16x", ctypes.addressof(got), 2, 5))
+        assert libc.syscall(206, 1, ctypes.byref(context)) == 0
+        say(got.value if libc.syscall(209, context, 1, ctypes.byref(request)) == 1 else ctypes.get_errno())
+        ''', lambda: os.dup2(os.open("data", 0), 0)))
+    """))
+    assert done.stdout in ("b'56'\n", "22\n") and places(folder) == ["away"]

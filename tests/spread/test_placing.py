@@ -10,7 +10,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from jobs import SpreadCluster, master, places
+from jobs import SpreadCluster, agree, master, places
 from localcluster import BIN, eventually, run_checked
 
 AS_USER = ["setpriv", "--reuid=4321", "--regid=4321", "--clear-groups"]
@@ -27,6 +27,7 @@ OBSTACLES = {
     "the folder": "os.system('ln -sf /usr/bin/python3 /dev/shm/worker'); os.chdir('/dev/shm')",
     "cannot find the program": "os.system('ln -sf /usr/bin/python3 /dev/shm/worker'); os.execv('/dev/shm/worker', words('os._exit(7)'))",
     "a timer": "alarm(1000)",
+    "CPU time": "import resource; resource.setrlimit(resource.RLIMIT_CPU, (99, 99))",
     "children": "os.fork() or os._exit(0)",
     "SEM_UNDO": "semop(libc.semget(0, 1, 0o600), 1, 0x1000)",
     # Each of these would have more rights on another node.
@@ -34,6 +35,7 @@ OBSTACLES = {
     "gains privileges": "os.setresgid(1, 2, 2)",
     "capabilities": "libc.prctl(28, 1, 0, 0, 0)",
     "a mount of its own": "libc.unshare(0x20000); libc.mount(b'none', b'/mnt', b'tmpfs', 0, None)",
+    "/proc/meminfo": "libc.unshare(0x20000); libc.mount(b'/dev/null', b'/proc/meminfo', None, 0x1000, None)",
     "lacks the machine's mount": "libc.unshare(0x20000); assert libc.umount2(b'/dev/pts', 2) == 0",
 }
 
@@ -181,3 +183,96 @@ def test_a_worker_stays_under_its_callers_cgroup_limits(cluster, folder):
         (top / "slurm/job_7/step_extern/user/task_special").mkdir(parents=True)
         assert "job_7/step_extern" in job_in("slurm/job_7/step_batch").stdout
     assert places(folder) == ["away", "home", "home", "away"]
+
+
+@pytest.mark.parametrize("tree", ["slurm/{}_slurmstepd.scope", "slurm/slurm_{}"])
+def test_slurms_cgroups_may_have_their_nodes_names(cluster, folder, tree):
+    step, extern = tree.format("a") + "/step_batch", tree.format("b") + "/step_extern"
+    with memory_cgroups(step, extern + "/user/task_special") as (top, limit):
+        (top / tree.format("a") / limit).write_text("900M")
+        done = cluster.job(master("""wait(start("os.system('cat /proc/self/cgroup')"))"""),
+                           preexec_fn=lambda: (top / step / "cgroup.procs").write_text("0"))
+    assert extern in done.stdout and places(folder) == ["away"]
+
+
+def test_a_worker_is_denied_its_callers_devices(cluster, folder):
+    paths = dict(line.split(":", 2)[1:] for line in Path("/proc/self/cgroup").read_text().split())
+    if "devices" not in paths:
+        pytest.skip("no version 1 cgroups for devices")
+    job = Path("/sys/fs/cgroup/devices" + paths["devices"]) / f"keyspan-test-{os.getpid()}"
+    job.mkdir()
+    try:
+        (job / "devices.deny").write_text("c 1:7 rwm")
+        done = cluster.job(master("""wait(start("say(libc.open(b'/dev/full', 0))"))"""),
+                           preexec_fn=lambda: (job / "cgroup.procs").write_text("0"))
+    finally:
+        eventually(lambda: subprocess.run(["rmdir", job], stderr=subprocess.DEVNULL).returncode == 0)
+    assert (done.stdout, places(folder)) == ("-1\n", ["away"])
+
+
+def test_a_workers_proc_hides_what_its_callers_does(cluster, folder):
+    def hide():
+        libc = ctypes.CDLL(None)
+        assert libc.unshare(0x20000) == libc.mount(b"proc", b"/proc", b"proc", 0, b"hidepid=invisible") == 0
+
+    done = cluster.job(AS_USER + master("""wait(start("say('1' in os.listdir('/proc'))"))"""), preexec_fn=hide)
+    assert (done.stdout, places(folder)) == ("False\n", ["away"])
+
+
+def test_a_worker_is_not_bound_to_its_agents_processors(folder):
+    every = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, sorted(every)[1:] or every)
+    try:
+        with SpreadCluster(nodes=3) as cluster:
+            done = cluster.job(master("wait(start('say(len(os.sched_getaffinity(0)))'))"), nodes="node1",
+                               preexec_fn=lambda: os.sched_setaffinity(0, every))
+    finally:
+        os.sched_setaffinity(0, every)
+    assert (int(done.stdout), places(folder)) == (len(every), ["away"])
+
+
+@pytest.mark.parametrize("is_made_again", [False, True])
+def test_a_worker_of_a_removed_space_enters_no_other(cluster, folder, is_made_again):
+    name = f"run{is_made_again:d}"
+    job = cluster.start_job(master("""
+        say("up")
+        while not os.path.exists("go"): time.sleep(.01)
+        wait(start("say(libc.semget(5, 1, 0o1600))"))
+    """), "--space", name, "--nodes", "node1")
+    assert job.stdout.readline() == "up\n"
+    for verb in ["remove", "create"][:1 + is_made_again]:
+        run_checked([BIN / "keyspan", "space", verb, "--dir", cluster.directory, name])
+    (folder / "go").touch()
+    said = job.stdout.read()
+    assert "has been removed" in said and said.endswith("-1\n") and places(folder) == ["home"]
+
+
+@pytest.mark.parametrize("change", ["os.rename('other/next', 'other/worker')", "os.remove('other/worker')"])
+def test_a_worker_is_the_program_that_was_executed(cluster, folder, change):
+    """Its node is paused, so the change falls between the stand-in's look at the path and the other node's."""
+    (folder / "other").mkdir()
+    for name, source in ("worker", "/bin/true"), ("next", "/bin/false"):
+        shutil.copy2(source, folder / "other" / name)
+    job = cluster.start_job(master(f"""
+        say("up")
+        while not os.path.exists("go"): time.sleep(.01)
+        pid = os.posix_spawn("other/worker", ["worker"], os.environ)
+        while os.system(f"grep -qsP '^PPid:.{{pid}}$' /proc/*/status"): pass  # until the stand-in has its witness
+        {change}; say("changed"); say(wait(pid))
+    """), "--nodes", "node1")
+    assert job.stdout.readline() == "up\n"
+    cluster.drill("pause", 1)
+    (folder / "go").touch()
+    assert job.stdout.readline() == "changed\n"
+    cluster.drill("resume", 1)
+    message, status = job.stdout.read().splitlines()
+    assert "runs on the node that started it" in message and status == "0"
+
+
+def test_only_the_worker_loads_its_preloads(cluster, folder):
+    source = '__attribute__((constructor)) void greet() { write(1, "loaded\\n", 7); }'
+    run_checked(["cc", "-shared", "-fPIC", "-include", "unistd.h", "-xc", "-", "-o", "greet.so"], input=source)
+    agree(cluster, folder, """
+        os.environ["LD_PRELOAD"] = "./greet.so"
+        wait(start("say(os.environ['LD_PRELOAD'].split(':')[0])"))
+    """)

@@ -3,6 +3,8 @@
 import collections
 import os
 import signal
+import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -30,8 +32,8 @@ def held_job(cluster, folder):
     return job, image
 
 
-def state_of(cluster, name):
-    return next(node for node in cluster.ask_agent(0, "status")["nodes"] if node["name"] == name)
+def state_of(cluster, name, asked=0):
+    return next(node for node in cluster.ask_agent(asked, "status")["nodes"] if node["name"] == name)
 
 
 def living_in(folder):
@@ -154,3 +156,28 @@ def test_a_freeze_only_delays_workers_that_wait_for_their_files(folder):
         cluster.drill("heal")
         (folder / "go").touch()
         assert job.stdout.read() == "[0, 0]\n[True, True]\n"
+
+
+def test_a_crashed_nodes_worker_is_gone_only_after_its_undo(folder):
+    """Its runner is stopped for a while, so that the worker outlives the expulsion."""
+    with SpreadCluster(nodes=4) as cluster:
+        job = cluster.start_job(master("""
+            say(start_ready("semop(libc.semget(5, 1, 0o1600), 1, 0x1000); ready(); pause()")); pause()
+        """), "--nodes", "node3")
+        pid = int(job.stdout.readline())
+        watcher = cluster.start(1, master(f"""
+            os.kill({pid}, 0); say("alive")
+            while libc.kill({pid}, 0) == 0: time.sleep(.01)
+            say(libc.semctl(libc.semget(5, 1, 0), 0, 12))
+        """), stdout=subprocess.PIPE)
+        assert watcher.stdout.readline() == "alive\n"
+        [runner] = [int(Path(f"/proc/{each}/stat").read_text().split()[3]) for each in living_in(folder)
+                    if Path(f"/proc/{each}/comm").read_text() == "worker\n" and "python" in os.readlink(f"/proc/{each}/exe")]
+        os.kill(runner, signal.SIGSTOP)
+        try:
+            cluster.drill("crash", 0)
+            eventually(lambda: not state_of(cluster, "node0", 1)["incarnation"])
+            time.sleep(1)
+        finally:
+            os.kill(runner, signal.SIGCONT)
+        assert watcher.stdout.read() == "0\n"

@@ -11,6 +11,9 @@ namespace keyspan::spread {
 inline constexpr char kGuestMarks[] = "guests";
 inline constexpr char kGuestMarksPath[] = "/run/keyspan/guests/";
 
+// A file there whose name ends so says that the origin knows all members of the group that this pid leads.
+inline constexpr char kGroupMark[] = ".group";
+
 // As the value of a kill, this aims it at the process group of the target's stand-in.
 inline constexpr int64_t kStandInsGroup = 1;
 
@@ -21,5 +24,16 @@ inline constexpr int64_t kFlushStandIns = 2;
 // worker's last output, and for a process group that the worker has made since it started. Anything else
 // gives ESRCH.
 inline constexpr int64_t kWorkerOnly = 3;
+
+// A forwarded regular file has one of these inode numbers, which fit a 32-bit program. This attribute of it
+// holds what stat gives for the real file, on every node.
+inline constexpr uint64_t kFirstForwardedInode = 0x6b73'7000;
+inline constexpr uint64_t kMostFiles = 64;  // open in one worker as it starts
+inline constexpr char kIdentityAttribute[] = "user.keyspan.identity";
+
+struct FileIdentity {
+  uint64_t device = 0;
+  uint64_t inode = 0;
+};
 
 }  // namespace keyspan::spread

@@ -188,7 +188,10 @@ void Agent::serve(PidRange pids) {
             if (ending_) let_programs_go();
             return server_->holds_exits();
           },
-      .find_space = std::bind_front(&KeySpaces::enter, key_spaces_.get()),
+      .find_space =
+          [this](pid_t runner, const std::string& name, auto done) {
+            key_spaces_->enter(runner, name, spreader_->guests().space_of(runner), std::move(done));
+          },
   };
   warden_ = std::make_unique<warden::Warden>(loop_, run_dir_, pids, settings, lease_end_, std::move(hooks));
   const auto space_of = [this](pid_t thread) -> absl::StatusOr<sysv::KeySpaceId> {
@@ -247,6 +250,7 @@ void Agent::on_map_changed() {
   drains_.on_map_changed();
   orphans_.on_map_changed();
   broadcast_.on_map_changed();
+  orphaned_guests_.on_map_changed();
   remote_kill_.on_map_changed();
   remote_wake_.on_map_changed();
   if (spreader_) spreader_->on_map_changed();
@@ -287,6 +291,8 @@ void Agent::on_peer_message(NodeId from, const Bytes& peer_message) {
   switch (static_cast<Subject>(peer_message[0])) {
     case Subject::Kill:
       return remote_kill_.on_peer_message(from, body);
+    case Subject::OrphanedGuests:
+      return orphaned_guests_.on_peer_message(from, body);
     case Subject::Wake:
       return remote_wake_.on_peer_message(from, body);
     case Subject::Spread:

@@ -126,7 +126,8 @@ class Agent final : public os::Task, node::Host {
   Debris debris_;
   node::Node node_;
   ProcMirror proc_mirror_{loop_, run_dir_};
-  RemoteKill remote_kill_{node_, proc_mirror_, server_, warden_, spreader_};
+  OrphanedGuests orphaned_guests_{node_, spreader_};
+  RemoteKill remote_kill_{node_, proc_mirror_, orphaned_guests_, server_, warden_, spreader_};
   OutsideKeys outside_keys_{loop_, node_};
   RemoteWake remote_wake_{node_, pager_};
   Diagnosis diagnosis_{*this};

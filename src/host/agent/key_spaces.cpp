@@ -48,6 +48,8 @@ std::string explain(const sysv::SpaceCall& call, const sysv::Result& result) {
       if (call.name == sysv::kDefaultSpaceName) return "only root may change or save the default space";
       return fmt::format("the space {} is another user's{}", name,
                          call.verb == Verb::Enter ? ", who can let you in with `keyspan space allow`" : "");
+    case ESTALE:
+      return fmt::format("the space {} has been removed", name);
     case EEXIST:
       return fmt::format("the space {} exists, and has another owner", name);
     case EDOM:
@@ -223,11 +225,11 @@ std::shared_ptr<void> KeySpaces::freeze(uint64_t number, Done done) {
   return {this, [this, number](void*) { tell({.verb = Verb::Thaw, .number = number}); }};
 }
 
-void KeySpaces::enter(pid_t runner, const std::string& name,
+void KeySpaces::enter(pid_t runner, const std::string& name, sysv::KeySpaceId id,
                       std::function<void(absl::StatusOr<warden::KeySpace>)> done) {
   const std::optional<programs::proc::Status> status = programs::proc::status(runner);
   if (!status) return done(absl::NotFoundError("the process has ended"));
-  const sysv::SpaceCall call{Verb::Enter, name};
+  const sysv::SpaceCall call{.verb = Verb::Enter, .name = name, .space = id};
   // The runner is setuid, and has the caller's groups.
   ask({status->real_uid, status->effective_gid, status->groups}, call,
       [this, call, done = std::move(done)](const sysv::Result& result) {

@@ -29,8 +29,9 @@ class KeySpaces final : sysv::Waiter {
   // Brings up to date what this node's programs see in /proc/sys/kernel.
   void publish_limits();
 
-  // For the user who started this `keyspan run`. An error's message is for that user.
-  void enter(pid_t runner, const std::string& name,
+  // For the user who started this `keyspan run`. An error's message is for that user. The space must have
+  // this `id`, unless that is the default's.
+  void enter(pid_t runner, const std::string& name, sysv::KeySpaceId id,
              std::function<void(absl::StatusOr<warden::KeySpace>)> done);
 
   // A request of `keyspan space`. Throws if it is malformed.

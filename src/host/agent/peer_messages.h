@@ -6,7 +6,7 @@
 
 namespace keyspan::agent {
 
-enum class Subject : char { Kill, Broadcast, Wake, Spread };
+enum class Subject : char { Kill, Broadcast, Wake, Spread, OrphanedGuests };
 
 inline void send_peer_message(node::Node& node, NodeId to, Subject subject, const Bytes& body) {
   Bytes peer_message = copy_bytes(&subject, 1);

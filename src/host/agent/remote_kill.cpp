@@ -22,8 +22,9 @@ struct Answer {
   uint64_t number = 0;
   int32_t error = 0;
   std::optional<ProcessSnapshot> process;
+  bool is_unserved = false;  // the incarnation that was asked is not there
 
-  KS_FIELDS(number, error, process)
+  KS_FIELDS(number, error, process, is_unserved)
 };
 
 using PeerMessage = std::variant<Question, Answer>;
@@ -35,8 +36,12 @@ void RemoteKill::send(const programs::Signal& signal, std::function<void(int)> d
   if (unanswered_.size() >= kMaxUnanswered) return done(EAGAIN);
   if (ask_owner(signal, done)) return;
   node_.council().when_map_is_current([this, signal, done = std::move(done)] {
-    if (!server_ || !ask_owner(signal, done)) done(ESRCH);
+    if (!server_ || !ask_owner(signal, done)) say_gone(done);
   });
+}
+
+void RemoteKill::say_gone(std::function<void(int)> done) {
+  orphans_.when_gone([done = std::move(done)] { done(ESRCH); });
 }
 
 bool RemoteKill::ask_owner(const programs::Signal& signal, const std::function<void(int)>& done) {
@@ -58,6 +63,8 @@ void RemoteKill::on_peer_message(NodeId from, const Bytes& peer_message) {
     auto entry = unanswered_.extract(answer->number);
     if (!entry) return;
     auto& [target, pid, done] = entry.mapped();
+    if (answer->is_unserved)
+      return node_.council().when_map_is_current(std::bind_front(&RemoteKill::say_gone, this, done));
     return answer->process ? mirror_.show(pid, *answer->process, std::move(done)) : done(answer->error);
   }
   const auto& question = std::get<Question>(*decoded);
@@ -66,7 +73,10 @@ void RemoteKill::on_peer_message(NodeId from, const Bytes& peer_message) {
     send_peer_message(node_, from, Subject::Kill,
                       encode(PeerMessage(Answer{number, error, std::move(process)})));
   };
-  if (!serves(question.incarnation)) return reply(ESRCH);
+  if (!serves(question.incarnation)) {
+    return send_peer_message(node_, from, Subject::Kill,
+                             encode(PeerMessage(Answer{.number = question.number, .is_unserved = true})));
+  }
   if (question.signal.finds_node) return reply(0);
   if (!question.signal.mirror)
     return deliver({question.sender, from}, question.incarnation, question.signal, reply);
@@ -121,7 +131,7 @@ void RemoteKill::on_map_changed() {
   for (const auto& [number, signal] : unanswered_) {
     if (map.standing(signal.target) == Standing::Expelled) ended.push_back(number);
   }
-  for (const uint64_t number : ended) unanswered_.extract(number).mapped().done(ESRCH);
+  for (const uint64_t number : ended) say_gone(unanswered_.extract(number).mapped().done);
 }
 
 }  // namespace keyspan::agent

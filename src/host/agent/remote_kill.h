@@ -3,13 +3,12 @@
 #include <absl/container/btree_map.h>
 
 #include "agent/proc_mirror.h"
+#include "agent/spread/orphaned_guests.h"
 #include "node/node.h"
 #include "programs/server.h"
 #include "warden/warden.h"
 
 namespace keyspan::agent {
-
-class Spreader;
 
 // Carries kill, sigqueue and looks at /proc/PID to the node whose pid range holds the target, and brings back
 // the answer.
@@ -18,9 +17,15 @@ class RemoteKill {
   static constexpr size_t kMaxUnanswered = 32768;
 
   // The last three are null between incarnations.
-  RemoteKill(node::Node& node, ProcMirror& mirror, const std::unique_ptr<programs::Server>& server,
-             const std::unique_ptr<warden::Warden>& warden, const std::unique_ptr<Spreader>& spreader)
-      : node_(node), mirror_(mirror), server_(server), warden_(warden), spreader_(spreader) {}
+  RemoteKill(node::Node& node, ProcMirror& mirror, OrphanedGuests& orphans,
+             const std::unique_ptr<programs::Server>& server, const std::unique_ptr<warden::Warden>& warden,
+             const std::unique_ptr<Spreader>& spreader)
+      : node_(node),
+        mirror_(mirror),
+        orphans_(orphans),
+        server_(server),
+        warden_(warden),
+        spreader_(spreader) {}
 
   // A programs::SignalRouter.
   void send(const programs::Signal& signal, std::function<void(int error)> done);
@@ -38,6 +43,7 @@ class RemoteKill {
   };
 
   bool ask_owner(const programs::Signal& signal, const std::function<void(int)>& done);
+  void say_gone(std::function<void(int)> done);  // of a process whose node has gone
   Incarnation own_incarnation() const;
   bool serves(Incarnation incarnation) const;
   void deliver(const Origin& sender, Incarnation receiver, const programs::Signal& signal,
@@ -47,6 +53,7 @@ class RemoteKill {
 
   node::Node& node_;
   ProcMirror& mirror_;
+  OrphanedGuests& orphans_;
   const std::unique_ptr<programs::Server>& server_;
   const std::unique_ptr<warden::Warden>& warden_;
   const std::unique_ptr<Spreader>& spreader_;

@@ -4,10 +4,12 @@
 #include <linux/capability.h>
 
 #include <array>
+#include <thread>
 
 #include "os/bounded_call.h"
 #include "os/fd.h"
 #include "os/standard_error.h"
+#include "os/start_thread.h"
 
 namespace keyspan::os {
 
@@ -29,10 +31,21 @@ void tell(int pidfd, std::string_view text, IfFull if_full) {
   syscall(SYS_capset, &thread, held.data());
 }
 
+void tell_apart(int pidfd, std::string_view text, IfFull if_full) try {
+  const auto write = [&] {
+    if (close_range(0, ~0U, CLOSE_RANGE_UNSHARE) != 0) return;
+    const Fd process(syscall(SYS_pidfd_getfd, Fd(open_pidfd(getpid())).get(), pidfd, 0));
+    tell(process.get(), text, if_full);
+  };
+  start_thread([&] { return std::thread(write); }).join();
+} catch (const std::system_error&) {
+  return;  // with no thread to spare, the line is dropped
+}
+
 void tell_briefly(int pidfd, std::string_view text) {
   thread_local BoundedCaller caller;
   const auto write = [process = std::make_shared<Fd>(dup(pidfd)), line = std::string(text)] {
-    tell(process->get(), line, IfFull::Drop);
+    tell_apart(process->get(), line, IfFull::Drop);
     return true;
   };
   caller(write, 20ms);

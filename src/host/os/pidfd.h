@@ -28,6 +28,10 @@ enum class IfFull { Drop, Wait };
 // Writes "keyspan: <text>" to the process's standard error, if it has one and that can be done.
 void tell(int pidfd, std::string_view text, IfFull if_full);
 
+// The same for a process that starts others. They would inherit the file, and wait for its server as they
+// close it. So a thread with descriptors of its own does the writing.
+void tell_apart(int pidfd, std::string_view text, IfFull if_full);
+
 // The same for an event loop, which a slow file system must not hold up. The line is dropped if there is no
 // room for it, or while an earlier one is still being written.
 void tell_briefly(int pidfd, std::string_view text);

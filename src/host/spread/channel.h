@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "base/bytes.h"
@@ -9,6 +10,8 @@ namespace keyspan::spread {
 
 Bytes to_bytes(const Message& message);
 std::optional<Message> from_bytes(const Bytes& bytes);
+
+using Send = std::function<void(const Message&)>;
 
 // Messages on a Unix stream socket, which it borrows. Only drain() blocks.
 class Channel {

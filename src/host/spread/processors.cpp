@@ -30,7 +30,12 @@ std::vector<uint16_t> bind_to(const std::vector<uint16_t>& numbers) {
 }  // namespace
 
 void take_processors(const Rights& rights) {
-  if (rights.processors.empty() || bind_to(rights.processors) == rights.processors) return;
+  if (!rights.is_bound) {
+    std::vector<uint16_t> both = processors_of(0);
+    both.insert(both.end(), rights.processors.begin(), rights.processors.end());
+    return void(bind_to(both));
+  }
+  if (bind_to(rights.processors) == rights.processors) return;
   if (rights.cgroups.empty()) throw std::runtime_error("it cannot have the processors that it is bound to");
   std::vector<uint16_t> all(CPU_SETSIZE);
   std::iota(all.begin(), all.end(), 0);

@@ -14,12 +14,13 @@
 #include <variant>
 #include <vector>
 
+#include "abi/spread_marks.h"
 #include "base/fields.h"
+#include "sysv/keyspaces/space.h"
 
 namespace keyspan::spread {
 
 inline constexpr char kSpreadSocket[] = "spread.sock";  // in the run directory
-inline constexpr size_t kMostFiles = 64;                // open in one worker as it starts
 
 // A runner's descriptors, by which its agent sees that a Sync is due. The first is an epoll of the worker's
 // pipes. The second is an eventfd, which the runner raises before it reads one.
@@ -39,6 +40,17 @@ struct FileId {
   KS_FIELDS(file_system, inode, is_on_network)
 };
 
+// Tells a program from another at the same path.
+struct ProgramId {
+  FileId file;
+  int64_t size = 0;
+  int64_t seconds = 0;  // these two are its time of change
+  int64_t nanoseconds = 0;
+
+  bool operator==(const ProgramId&) const = default;
+  KS_FIELDS(file, size, seconds, nanoseconds)
+};
+
 // One open file of the worker's.
 struct OpenFile {
   enum class Way : uint8_t {
@@ -56,11 +68,12 @@ struct OpenFile {
   bool is_terminal = false;
   std::string path;
   FileId id;
+  uint64_t device = 0;  // of a regular file, as the cluster numbers it
   int64_t offset = 0;
 
   bool is_input() const { return way == Way::Input; }
   bool is_regular() const { return way == Way::File || way == Way::LooseFile; }
-  KS_FIELDS(way, descriptors, flags, is_standard_error, is_terminal, path, id, offset)
+  KS_FIELDS(way, descriptors, flags, is_standard_error, is_terminal, path, id, device, offset)
 };
 
 // What the worker may do. The origin's agent has this from the kernel, and overwrites the stand-in's.
@@ -76,13 +89,16 @@ struct Rights {
   int32_t priority = 0;
   std::string oom_score;
   std::string space;
+  sysv::KeySpaceId space_id = sysv::kDefaultSpace;
   int32_t network_of = 0;  // in a local cluster: the process whose network namespace it is to have
   int32_t io_priority = 0;
-  std::vector<uint16_t> processors;  // none if it may use all of its agent's
+  std::vector<uint16_t> processors;
+  bool is_bound = false;             // it lacks some of its agent's processors
   std::vector<std::string> cgroups;  // that it is to join
+  std::string proc_options;          // by which its /proc hides other users' processes
 
   KS_FIELDS(pid, uid, gid, groups, capability_bound, limits, nice, policy, priority, oom_score, space,
-            network_of, io_priority, processors, cgroups)
+            space_id, network_of, io_priority, processors, is_bound, cgroups, proc_options)
 };
 
 // The stand-in's first message, and the runner's.
@@ -91,8 +107,8 @@ struct Launch {
   std::string obstacle;  // why the stand-in has found that the worker must stay
   Rights rights;
   std::string program;
-  int64_t program_size = 0;
-  int64_t program_time = 0;
+  ProgramId program_id;
+  bool is_script = false;
   std::string arguments;  // each ends in a null
   std::string environment;
   std::string folder;
@@ -107,8 +123,8 @@ struct Launch {
   int32_t session = 0;
   int32_t witness = 0;
 
-  KS_FIELDS(plan, obstacle, rights, program, program_size, program_time, arguments, environment, folder,
-            folder_id, files, umask, persona, blocked, ignored, parent, group, session, witness)
+  KS_FIELDS(plan, obstacle, rights, program, program_id, is_script, arguments, environment, folder, folder_id,
+            files, umask, persona, blocked, ignored, parent, group, session, witness)
 };
 
 // From the runner to its own agent, before the worker runs.
@@ -118,6 +134,8 @@ struct Entered {
   KS_FIELDS(cgroup)
 };
 
+// The exec has succeeded. The stand-in sends this back after the signals that it has had so far, and only
+// then does the worker run its first instruction.
 struct Started {
   KS_NO_FIELDS
 };
@@ -181,6 +199,8 @@ struct FileCall {
     Allocate,
     SetMode,
     SetTimes,
+    SetFlags,
+    CountUnread,
     Sync
   };
 
@@ -210,6 +230,15 @@ struct LockCall {
   bool waits = false;
 
   KS_FIELDS(number, verb, descriptor, owner, type, whence, start, length, waits)
+};
+
+// The worker's PR_SET_PDEATHSIG or PR_GET_PDEATHSIG. Its parent is the stand-in's, so the stand-in makes it.
+struct DeathSignalCall {
+  uint64_t number = 0;
+  bool sets = false;
+  uint64_t signal = 0;
+
+  KS_FIELDS(number, sets, signal)
 };
 
 struct FileAnswer {
@@ -286,6 +315,13 @@ struct Ended {
   KS_FIELDS(status, is_last)
 };
 
+// The stand-in's last message, if a child of its takes over the channel.
+struct Heir {
+  int32_t pid = 0;
+
+  KS_FIELDS(pid)
+};
+
 // Between agents: the host has taken so many of the origin's bytes.
 struct Taken {
   uint64_t bytes = 0;
@@ -298,8 +334,8 @@ struct Abandoned {
   KS_NO_FIELDS
 };
 
-using Message =
-    std::variant<Launch, Started, Refused, Data, Flow, Signal, Kill, Done, Flush, Adopted, Stopped, Ended,
-                 Taken, Abandoned, Sync, Entered, FileCall, FileAnswer, LockCall, PipeCall>;
+using Message = std::variant<Launch, Started, Refused, Data, Flow, Signal, Kill, Done, Flush, Adopted,
+                             Stopped, Ended, Taken, Abandoned, Sync, Entered, FileCall, FileAnswer, LockCall,
+                             PipeCall, DeathSignalCall, Heir>;
 
 }  // namespace keyspan::spread

@@ -8,7 +8,7 @@
 
 #include <algorithm>
 #include <array>
-#include <climits>
+#include <cstring>
 #include <filesystem>
 
 #include "abi/entry_protocol.h"
@@ -31,12 +31,57 @@ constexpr uint64_t kRedZone = 128;
 constexpr uint64_t kCallSize = 2;  // of the instruction
 constexpr int kMostAncestors = 16;
 
+constexpr std::string_view kHiddenVariables[] = {"LD_", "MALLOC_", "GLIBC_TUNABLES=", kStandInMark};
+
+std::string text_at(const os::Fd& memory, uint64_t address) {
+  constexpr size_t kPiece = 256;
+  for (std::string text;;) {
+    std::array<char, kPiece + 1> piece{};
+    std::ignore = pread(memory.get(), piece.data(), kPiece, static_cast<off_t>(address + text.size()));
+    text += piece.data();
+    if (strlen(piece.data()) < kPiece) return text;
+  }
+}
+
+// A call that a stopped process is to make with the instruction that it has just run. Its data goes below the
+// stack pointer.
+class Injection {
+ public:
+  Injection(pid_t process, const user_regs_struct& saved)
+      : process_(process), call_(saved), top_(saved.rsp - kRedZone) {}
+
+  const os::Fd& memory() const { return memory_; }
+
+  uint64_t push(const std::string& text) { return push(text.c_str(), text.size() + 1); }
+
+  uint64_t push(const void* data, size_t size) {
+    top_ = (top_ - size) & ~uint64_t{7};
+    fits_ &= std::cmp_equal(pwrite(memory_.get(), data, size, static_cast<off_t>(top_)), size);
+    return top_;
+  }
+
+  // False if there was no room.
+  bool set_up(long number, const std::array<uint64_t, 5>& arguments) {
+    call_.r9 = warden::mark_of(call_.rip);
+    call_.rip -= kCallSize;
+    call_.orig_rax = -1;
+    call_.rax = number;
+    std::tie(call_.rdi, call_.rsi, call_.rdx, call_.r10, call_.r8) = std::tuple_cat(arguments);
+    return fits_ && ptrace(PTRACE_SETREGS, process_, 0, &call_) == 0;
+  }
+
+ private:
+  const pid_t process_;
+  const os::Fd memory_ = os::open_proc(process_, "mem", O_RDWR);
+  user_regs_struct call_;
+  uint64_t top_;
+  bool fits_ = true;
+};
+
 // As it was given to exec, unless that path now leads elsewhere.
 fs::path executed_path(pid_t process) {
-  std::array<char, PATH_MAX + 1> text{};
-  const auto address = static_cast<off_t>(os::auxiliary_value(process, AT_EXECFN).value_or(0));
-  std::ignore = pread(os::open_proc(process, "mem").get(), text.data(), PATH_MAX, address);
-  const std::string_view path = text.data();
+  std::string path =
+      text_at(os::open_proc(process, "mem"), os::auxiliary_value(process, AT_EXECFN).value_or(0));
   std::error_code ended;
   if (!path.starts_with("/dev/fd/") && !path.starts_with("/proc/self/")) return path;
   return fs::read_symlink(fmt::format("/proc/{}/exe", process), ended);
@@ -114,43 +159,42 @@ const char* Diversions::seize(const seccomp_notif& notice, Diversion& diversion)
   return nullptr;
 }
 
-// The new environment goes below the stack pointer. False if there is no room.
-bool Diversions::set_up_exec(pid_t process, Diversion& diversion) {
-  const os::Fd memory = os::open_proc(process, "mem", O_RDWR);
+// The process opens it itself, so the descriptor gives it no new right.
+bool Diversions::set_up_open(pid_t process, Diversion& diversion) {
+  if (ptrace(PTRACE_GETREGS, process, 0, &diversion.saved.emplace()) != 0) return false;
+  Injection call(process, *diversion.saved);
+  return call.set_up(SYS_open, {call.push("/proc/self/exe"), O_PATH});
+}
+
+bool Diversions::set_up_exec(pid_t process, const Diversion& diversion) {
+  user_regs_struct opened{};
+  if (ptrace(PTRACE_GETREGS, process, 0, &opened) != 0 || static_cast<long>(opened.rax) < 0) return false;
+  Injection call(process, *diversion.saved);
   const auto word_at = [&](uint64_t address) {
     uint64_t word = 0;
-    std::ignore = pread(memory.get(), &word, sizeof word, static_cast<off_t>(address));
+    std::ignore = pread(call.memory().get(), &word, sizeof word, static_cast<off_t>(address));
     return word;
   };
-  user_regs_struct saved{};
-  bool fits = ptrace(PTRACE_GETREGS, process, 0, &saved) == 0;
-  uint64_t top = saved.rsp - kRedZone;
-  const auto push = [&](const void* data, size_t size) {
-    top = (top - size) & ~uint64_t{7};
-    fits &= std::cmp_equal(pwrite(memory.get(), data, size, static_cast<off_t>(top)), size);
-    return top;
-  };
   std::vector<uint64_t> variables;
-  for (const std::string& text : {kStandInMark + diversion.plan, kStandInMark + diversion.program})
-    variables.push_back(push(text.c_str(), text.size() + 1));
+  for (const std::string& text : {diversion.plan, diversion.program, std::to_string(opened.rax)})
+    variables.push_back(call.push(kStandInMark + text));
+  variables.push_back(call.push(std::string("LD_PRELOAD=") + warden::kShimPath));
   const uint64_t count = word_at(diversion.arguments - sizeof(long));
   for (uint64_t at = diversion.arguments + (count + 1) * sizeof(long); variables.back() != 0;
-       at += sizeof(long))
-    variables.push_back(word_at(at));
+       at += sizeof(long)) {
+    const std::string text = text_at(call.memory(), variables.emplace_back(word_at(at)));
+    if (std::ranges::any_of(kHiddenVariables,
+                            [&](std::string_view start) { return text.starts_with(start); }))
+      variables.back() = call.push(kStandInMark + text);
+  }
+  return call.set_up(SYS_execveat,
+                     {static_cast<uint64_t>(diversion.stand_in), call.push(""), diversion.arguments,
+                      call.push(variables.data(), variables.size() * sizeof(long)), AT_EMPTY_PATH});
+}
 
-  user_regs_struct call = saved;
-  call.rip -= kCallSize;
-  call.orig_rax = -1;
-  call.rax = SYS_execveat;
-  call.rdi = diversion.stand_in;
-  call.rsi = push("", 1);
-  call.rdx = diversion.arguments;
-  call.r10 = push(variables.data(), variables.size() * sizeof(long));
-  call.r8 = AT_EMPTY_PATH;
-  call.r9 = warden::mark_of(saved.rip);
-  if (!fits || ptrace(PTRACE_SETREGS, process, 0, &call) != 0) return false;
-  diversion.saved = saved;
-  return true;
+// Each call stops twice. An exec that comes to its second stop has failed.
+bool Diversions::advance(pid_t process, Diversion& diversion) {
+  return ++diversion.stops == 2 ? set_up_exec(process, diversion) : diversion.stops < 4;
 }
 
 // A stop for job control is passed over. It takes effect again as the process is let go.
@@ -161,8 +205,8 @@ bool Diversions::on_status(pid_t thread, int status) {
   const int event = status >> 16;
   if (WIFSTOPPED(status) && event != PTRACE_EVENT_EXEC) {
     const bool is_at_call = WSTOPSIG(status) == (SIGTRAP | 0x80);
-    const bool has_failed = event == PTRACE_EVENT_STOP ? !diversion.saved && !set_up_exec(thread, diversion)
-                                                       : is_at_call && ++diversion.stops == 2;
+    const bool has_failed = event == PTRACE_EVENT_STOP ? !diversion.saved && !set_up_open(thread, diversion)
+                                                       : is_at_call && !advance(thread, diversion);
     if (!has_failed) {
       ptrace(PTRACE_SYSCALL, thread, 0, event != 0 || is_at_call ? 0 : WSTOPSIG(status));
       return true;

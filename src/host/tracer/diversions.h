@@ -12,7 +12,9 @@
 
 namespace keyspan::tracer {
 
-// A stand-in's first two variables start so. They have the job's plan, and the path that was executed.
+// A stand-in's first three variables start so. They have the job's plan, the path that was executed, and a
+// descriptor of the file that the kernel ran. The fourth preloads the shim. The worker's own follow, and
+// those that the stand-in's loader would heed have this in front too.
 inline constexpr char kStandInMark[] = "KEYSPAN_STAND_IN=";
 
 // Makes each program that `keyspan run --spread` names execute its stand-in, as libc sets the thread pointer.
@@ -33,14 +35,16 @@ class Diversions {
     uint64_t arguments = 0;
     std::string plan;
     std::string program;
-    std::optional<user_regs_struct> saved;  // once the exec is set up
-    int stops = 0;                          // at that call
+    std::optional<user_regs_struct> saved;  // once the first call is set up
+    int stops = 0;                          // at the two calls: an open, and then the exec
   };
 
   std::optional<std::string> plan_of(pid_t process);
   bool is_first_time(pid_t process, uint64_t birth);
   const char* seize(const seccomp_notif& notice, Diversion& diversion);
-  static bool set_up_exec(pid_t process, Diversion& diversion);
+  static bool set_up_open(pid_t process, Diversion& diversion);
+  static bool set_up_exec(pid_t process, const Diversion& diversion);
+  static bool advance(pid_t process, Diversion& diversion);
 
   const int listener_;
   os::Fd stand_in_;

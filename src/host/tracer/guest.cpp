@@ -1,10 +1,12 @@
 #include "tracer/guest.h"
 
 #include <fcntl.h>
+#include <linux/aio_abi.h>
 #include <linux/audit.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 
 #include <new>
 #include <sstream>
@@ -42,7 +44,8 @@ constexpr Hold kHolds[] = {
     {{SYS_preadv}, Guest::kRegular},
     {{SYS_pwrite64}, Guest::kRegular},
     {{SYS_pwritev}, Guest::kRegular},
-    {{SYS_ioctl, {{1, ~0U, FIONREAD}}}, kPipe},
+    {{SYS_ioctl, {{1, ~0U, FIONREAD}}}, kPipe | Guest::kRegular},
+    {{SYS_fcntl, {{1, ~0U, F_SETFL}}}, Guest::kRegular},
     {{SYS_fcntl, {{1, ~0U, F_GETPIPE_SZ}}}, kPipe},
     {{SYS_fcntl, {{1, ~0U, F_SETPIPE_SZ}}}, kPipe},
     {{SYS_poll}, kExactPipe, Family::Poll},
@@ -56,6 +59,9 @@ constexpr Hold kHolds[] = {
     {{SYS_sendfile}, kSource, Family::Splice},
     {{SYS_tee}, Guest::kInput, Family::Splice},
     {{SYS_vmsplice}, Guest::kInput},
+    {{SYS_io_submit}, kSource},
+    {{SYS_prctl, {{0, ~0U, PR_SET_PDEATHSIG}}}, Guest::kParent},
+    {{SYS_prctl, {{0, ~0U, PR_GET_PDEATHSIG}}}, Guest::kParent},
     // A handler that restarts no call could give a held call EINTR, so it makes its process traced.
     {{SYS_rt_sigaction}, kSource | Guest::kOutput},
 };
@@ -89,6 +95,11 @@ std::vector<int> descriptors_in(pid_t thread, const SystemCall& call) {
       for (int number = 0; number < first && number / 8 < std::ssize(bits); ++number) {
         if ((bits[number / 8] >> number % 8 & 1) != 0) found.push_back(number);
       }
+    }
+  } else if (call.number == SYS_io_submit) {
+    for (const uint64_t address : peek_array<uint64_t>(thread, call.arguments[2], call.arguments[1])) {
+      if (iocb request{}; peek(thread, address, &request, sizeof request))
+        found.push_back(static_cast<int>(request.aio_fildes));
     }
   } else if (Guest::is_poll(call)) {
     std::istringstream words(os::read_proc(thread, "fdinfo/" + std::to_string(first)));

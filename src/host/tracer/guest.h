@@ -27,8 +27,8 @@ struct Guest {
 
   using Streams = std::bitset<64>;
 
-  // What a forwarded file is to the worker. These are bits.
-  enum Kind : uint8_t { kRegular = 1, kInput = 2, kOutput = 4, kFastOutput = 8 };
+  // What a forwarded file is to the worker. These are bits. The last is no file, and every worker has it.
+  enum Kind : uint8_t { kRegular = 1, kInput = 2, kOutput = 4, kFastOutput = 8, kParent = 16 };
 
   // From the tracer to the runner, with the listener. The runner answers it.
   struct HeldCall {
@@ -58,7 +58,7 @@ struct Guest {
   Circle session;
 
   // These do not change once the tracer has started.
-  uint8_t kinds = 0;
+  uint8_t kinds = kParent;
   std::map<File, std::pair<uint32_t, Kind>> streams;
 };
 

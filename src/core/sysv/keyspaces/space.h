@@ -57,7 +57,8 @@ struct SpaceRecord {
 // A request to the SpaceDirectory.
 struct SpaceCall {
   enum class Verb : uint8_t {
-    Enter,    // gives the id, of a new space if need be. The space is then in use until a Leave
+    // Gives the id, of a new space if need be. Given a `space`, no other will do. It is in use until a Leave.
+    Enter,
     Create,   // gives the id, also of a space that `owner` has already
     Allow,    // replaces the guests
     Remove,   // gives the id, once the objects are removed

@@ -101,7 +101,11 @@ bool SpaceDirectory::run(const Call& call, const StepContext& context) {
     context.reply(call, -error);
   } else if (request.name == kDefaultSpaceName) {
     return run_on(spaces_.at(kDefaultSpace), call, context);
-  } else if (const auto named = ids_.find(request.name); named != ids_.end()) {
+  } else if (const auto named = ids_.find(request.name);
+             request.verb == Verb::Enter && request.space != kDefaultSpace &&
+             (named == ids_.end() || named->second != request.space)) {
+    context.reply(call, -ESTALE);
+  } else if (named != ids_.end()) {
     return run_on(spaces_.at(named->second), call, context);
   } else if (request.verb == Verb::Create || request.verb == Verb::Restore ||
              (request.verb == Verb::Enter && !is_reserved_name(request.name))) {

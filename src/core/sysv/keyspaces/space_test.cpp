@@ -59,6 +59,16 @@ TEST_F(Spaces, OnlyTheOwnerRootAndGuestsEnter) {
   EXPECT_EQ(ask(kBob, {Verb::Enter, "a"}), -EACCES);
 }
 
+TEST_F(Spaces, AnEntryByIdNeitherMakesASpaceNorTakesANamesake) {
+  const KeySpaceId id = enter("a").space;
+  const SpaceCall again{.verb = Verb::Enter, .name = "a", .space = id};
+  EXPECT_EQ(ask(kAda, again), static_cast<int64_t>(id));
+  EXPECT_GT(ask(kAda, {Verb::Remove, "a"}), 0);
+  EXPECT_EQ(ask(kAda, again), -ESTALE);
+  EXPECT_NE(enter("a").space, id);
+  EXPECT_EQ(ask(kAda, again), -ESTALE);
+}
+
 TEST_F(Spaces, ReservedNamesAreMadeOnlyByRootAndOnPurpose) {
   EXPECT_EQ(ask(kAda, {Verb::Create, "job:1", kAda}), -EPERM);
   EXPECT_EQ(ask(kAda, {Verb::Create, "gift", kBob}), -EPERM);

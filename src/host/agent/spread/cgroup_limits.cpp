@@ -106,9 +106,12 @@ std::vector<std::string> cgroups_to_carry(pid_t process) {
       cgroup /= *name;
       if (limit.empty()) limit = limit_of(cgroup, shared);
     }
-    if (limit.empty()) continue;
-    if (job.empty()) throw std::runtime_error(fmt::format("its cgroup limits it with {}", limit));
-    carried.push_back(job / (controllers.empty() ? "step_extern/user/task_special" : "step_extern"));
+    // Version 1 does not show the single devices that it denies, so any such cgroup may be a limit.
+    if (limit.empty() && (cgroup == shared || !exists(cgroup / "devices.list"))) continue;
+    if (job.empty() && !limit.empty())
+      throw std::runtime_error(fmt::format("its cgroup limits it with {}", limit));
+    const char* step = controllers.empty() ? "step_extern/user/task_special" : "step_extern";
+    carried.push_back(job.empty() ? cgroup : job / step);
   }
   return carried;
 }

@@ -24,6 +24,12 @@ void SpreadContext::show_to_shims() {
   shown = true;
 }
 
+Pending afterwards(const std::shared_ptr<void>& owner, std::function<void()> done) {
+  return {owner.get(), [alive = std::weak_ptr(owner), done = std::move(done)](void*) {
+            if (!alive.expired()) done();
+          }};
+}
+
 WatchedChannel::WatchedChannel(os::EventLoop& loop, os::Fd socket, const std::function<void()>& handler)
     : socket_(std::move(socket)), watch_(loop.watch(socket_.get(), events_, [this, handler](uint32_t) {
         channel_.flush();

@@ -45,6 +45,12 @@ struct SpreadContext {
   spread::Eagerness eagerness;
 };
 
+// Something is done when the last copy of this goes.
+using Pending = std::shared_ptr<void>;
+
+// Nothing is done once `owner` has gone.
+Pending afterwards(const std::shared_ptr<void>& owner, std::function<void()> done);
+
 // A channel on the event loop. Its handler is called until receive() has nothing more.
 class WatchedChannel {
  public:

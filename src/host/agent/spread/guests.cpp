@@ -69,7 +69,8 @@ void Guests::start(const Key& key, const spread::Launch& launch) {
     guest.uid = launch.rights.uid;
     guest.place = std::move(place);
     guest.permit = context_.server.allow_pid(guest.pid);
-    guest.channel.emplace(context_.loop, start_runner(guest), [this, key] { on_readable(key); });
+    guest.channel.emplace(context_.loop, start_runner(guest, launch.rights.space_id),
+                          [this, key] { on_readable(key); });
   } catch (const std::exception& error) {
     guests_.erase(key);
     report(key, spread::Refused{error.what()});
@@ -94,7 +95,7 @@ bool Guests::has_output_arrived(const std::string& cgroup, uint64_t& sync) {
   return guest.syncs_back >= sync;
 }
 
-os::Fd Guests::start_runner(Guest& guest) {
+os::Fd Guests::start_runner(Guest& guest, sysv::KeySpaceId space) {
   guest.unread_output = os::Fd(os::must(epoll_create1(EPOLL_CLOEXEC), "cannot make an epoll"));
   guest.read_output = os::Fd(os::must(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot make an eventfd"));
   std::array<int, 2> ends{};
@@ -114,7 +115,7 @@ os::Fd Guests::start_runner(Guest& guest) {
   const int error = posix_spawn(&pid, words[0], &actions, nullptr, words.data(), &words.back());
   posix_spawn_file_actions_destroy(&actions);
   if (error != 0) throw std::system_error(error, std::generic_category(), "cannot start " + program);
-  Runner runner{os::Fd(os::must(os::open_pidfd(pid), "cannot open a pidfd"))};
+  Runner runner{os::Fd(os::must(os::open_pidfd(pid), "cannot open a pidfd")), space};
   runner.watch = context_.loop.watch(runner.pidfd.get(), EPOLLIN, [this, pid](uint32_t) {
     waitpid(pid, nullptr, WNOHANG);
     runners_.erase(pid_t{pid});
@@ -177,12 +178,26 @@ void Guests::deliver(const Key& key, const spread::Signal& signal) {
   stand_ins_.send_for_worker(relayed, [sent](int error, int32_t, int32_t) { sent(error); });
 }
 
-void Guests::on_map_changed() {
+bool Guests::is_expelled(const Origin& origin) const {
   const ClusterMap& map = context_.node.map();
+  return map.knows(origin) && map.standing(origin) == Standing::Expelled;
+}
+
+void Guests::on_map_changed() {
   for (const auto& [key, guest] : guests_) {
-    if (guest.channel && map.knows(key.first) && map.standing(key.first) == Standing::Expelled)
-      shutdown(guest.channel->socket(), SHUT_WR);
+    if (guest.channel && is_expelled(key.first)) shutdown(guest.channel->socket(), SHUT_WR);
   }
+}
+
+void Guests::when_orphans_are_gone(std::function<void()> done) {
+  const Pending pending = afterwards(alive_, std::move(done));
+  for (auto& [key, guest] : guests_) {
+    if (is_expelled(key.first)) guest.awaiting_end.push_back(pending);
+  }
+}
+
+sysv::KeySpaceId Guests::space_of(pid_t runner) const {
+  return runners_.contains(runner) ? runners_.at(runner).space : sysv::kDefaultSpace;
 }
 
 std::map<int32_t, int32_t> Guests::parents() const {

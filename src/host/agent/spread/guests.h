@@ -19,6 +19,12 @@ class Guests {
   // Kills the workers of nodes that have been expelled.
   void on_map_changed();
 
+  // Calls `done` once those have been reaped.
+  void when_orphans_are_gone(std::function<void()> done);
+
+  // The only key space that a runner may enter. The default's id for any other process.
+  sysv::KeySpaceId space_of(pid_t runner) const;
+
   // The node's programs are being killed, and may be let go before their undo. So their origins hear no more,
   // and learn of their ends from the map.
   void fall_silent() { is_silent_ = true; }
@@ -47,15 +53,18 @@ class Guests {
     os::Fd read_output;
     uint64_t syncs_sent = 0;
     uint64_t syncs_back = 0;
+    std::vector<Pending> awaiting_end;
   };
 
   struct Runner {
     os::Fd pidfd;
+    sysv::KeySpaceId space = sysv::kDefaultSpace;
     os::EventLoop::Watch watch;
   };
 
   void start(const Key& key, const spread::Launch& launch);
-  os::Fd start_runner(Guest& guest);
+  os::Fd start_runner(Guest& guest, sysv::KeySpaceId space);
+  bool is_expelled(const Origin& origin) const;
   bool has_output_arrived(const std::string& cgroup, uint64_t& sync);
   void on_readable(Key key);
   void deliver(const Key& key, const spread::Signal& signal);

@@ -1,6 +1,5 @@
 #include "agent/spread/rights.h"
 
-#include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <linux/ioprio.h>
@@ -8,7 +7,6 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
-#include "abi/entry_protocol.h"
 #include "agent/spread/cgroup_limits.h"
 #include "os/pidfd.h"
 #include "os/proc.h"
@@ -79,22 +77,6 @@ decltype(spread::Rights::limits) limits_of(pid_t process) {
   return limits;
 }
 
-// Each mount's device, root, place and options, but for those that `keyspan run` makes.
-absl::flat_hash_set<std::string> mounts_of(pid_t process) {
-  absl::flat_hash_set<std::string> mounts;
-  const std::string table = os::read_proc(process, "mountinfo");
-  require(!table.empty(), "its mounts cannot be read");
-  for (const absl::string_view line : absl::StrSplit(table, '\n', absl::SkipEmpty())) {
-    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
-    const std::string place = fields.at(4) + '/';
-    const bool is_own_shm = fields.at(fields.size() - 2) == warden::kOwnShm;
-    if (!is_own_shm && !place.starts_with("/proc/") &&
-        !place.starts_with(std::string(warden::kNodeDirectory) + '/'))
-      mounts.insert(fmt::format("{} {} {} {}", fields[4], fields[2], fields[3], fields.at(5)));
-  }
-  return mounts;
-}
-
 }  // namespace
 
 spread::Rights rights_to_carry(const programs::Peer& peer, bool is_local_cluster) {
@@ -118,29 +100,11 @@ spread::Rights rights_to_carry(const programs::Peer& peer, bool is_local_cluster
   rights.io_priority =
       os::must(syscall(SYS_ioprio_get, IOPRIO_WHO_PROCESS, process), "cannot read its priority");
   rights.cgroups = cgroups_to_carry(process);
-  if (auto allowed = spread::processors_of(process);
-      !std::ranges::includes(allowed, spread::processors_of(0)))
-    rights.processors = std::move(allowed);
+  rights.processors = spread::processors_of(process);
+  rights.is_bound = !std::ranges::includes(rights.processors, spread::processors_of(0));
   rights.limits = limits_of(process);
   require(!os::has_ended(peer.pidfd.get()), "it has ended");  // or else that was about another process
   return rights;
-}
-
-// The machine's are read before and after the process's, since they may change meanwhile.
-void check_mounts(pid_t process) {
-  const absl::flat_hash_set<std::string> before = mounts_of(getpid());
-  const absl::flat_hash_set<std::string> own = mounts_of(process);
-  if (own == before) return;
-  const absl::flat_hash_set<std::string> after = mounts_of(getpid());
-  const auto place_of = [](const std::string& mount) { return mount.substr(0, mount.find(' ')); };
-  for (const std::string& mount : own) {
-    if (!before.contains(mount) && !after.contains(mount))
-      throw std::runtime_error(fmt::format("it has a mount of its own at {:?}", place_of(mount)));
-  }
-  for (const std::string& mount : before) {
-    if (!own.contains(mount) && after.contains(mount))
-      throw std::runtime_error(fmt::format("it lacks the machine's mount at {:?}", place_of(mount)));
-  }
 }
 
 }  // namespace keyspan::agent

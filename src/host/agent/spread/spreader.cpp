@@ -50,7 +50,8 @@ bool Spreader::serve(const programs::Signal& signal, const std::function<void(in
 }
 
 void Spreader::deliver(const programs::Signal& signal, const std::function<void(int)>& done) {
-  if (signal.value != spread::kStandInsGroup && stand_ins_.signal_worker(signal, done)) return;
+  if (signal.target > 0 && signal.value != spread::kStandInsGroup && stand_ins_.signal_worker(signal, done))
+    return;
   const auto sent = [this, done, signal](int error, int32_t target, int32_t sender) {
     if (error == ESRCH && target < 0 && stand_ins_.signal_worker(signal, done)) return;
     error != 0 || signal.number == 0 ? done(error)

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/socket.h>
 
+#include "agent/spread/mounts.h"
 #include "agent/spread/rights.h"
 #include "os/unix_socket.h"
 
@@ -77,11 +78,15 @@ void StandIns::on_readable(uint64_t number) {
 void StandIns::on_request(Worker& worker, spread::Message& message) {
   if (auto* launch = std::get_if<spread::Launch>(&message)) {
     if (!std::exchange(worker.has_asked, true)) on_launch(worker, std::move(*launch));
+  } else if (const auto* heir = std::get_if<spread::Heir>(&message)) {
+    worker.heir = context_.server.host_thread(heir->pid);
+  } else if (std::holds_alternative<spread::Sync>(message)) {
+    post(worker, message);  // it tells the worker nothing
   } else if (std::holds_alternative<spread::Flow>(message) ||
              std::holds_alternative<spread::Adopted>(message) ||
-             std::holds_alternative<spread::Sync>(message) ||
+             std::holds_alternative<spread::Started>(message) ||
              std::holds_alternative<spread::FileAnswer>(message)) {
-    post(worker, message);
+    pass_on(worker, std::move(message));
   } else {
     on_signal_request(worker, message);
   }
@@ -89,6 +94,7 @@ void StandIns::on_request(Worker& worker, spread::Message& message) {
 
 void StandIns::on_hang_up(Worker& worker) {
   worker.channel.reset();
+  if (worker.heir != 0) deliver_unblockable(worker, SIGKILL, true);
   worker.flushes.clear();
   for (const auto& done : std::exchange(worker.kills, {})) done(ESRCH);
   post(worker, spread::Abandoned{});
@@ -122,7 +128,7 @@ void StandIns::vet(Worker& worker) {
   const ino_t mounts = programs::proc::namespace_of(worker.who.host_pid, "mnt");
   if (mounts != checked_mounts_ || !by_process_.contains(checked_for_) ||
       context_.loop.turn_time() >= check_mounts_at_) {
-    check_mounts(worker.who.host_pid);
+    proc_options_ = check_mounts(worker.who.host_pid);
     checked_mounts_ = mounts;
     checked_for_ = worker.who.process;
     check_mounts_at_ = context_.loop.turn_time() + kMountCheckLasts;
@@ -130,6 +136,8 @@ void StandIns::vet(Worker& worker) {
   launch.rights = rights_to_carry(*peer, context_.is_local_cluster);
   launch.rights.pid = worker.who.subject.pid;
   launch.rights.space = context_.warden.space_tags().name_of(worker.who.subject.credentials.space);
+  launch.rights.space_id = worker.who.subject.credentials.space;
+  launch.rights.proc_options = proc_options_;
   if (launch.rights.space.empty()) throw std::runtime_error("its key space is unknown");
   worker.witness = context_.server.host_thread(launch.witness);
   worker.host_group = getpgid(worker.who.host_pid);
@@ -150,7 +158,7 @@ void StandIns::place(Worker& worker) {
   }
   worker.tried.insert(worker.host->node);
   worker.place = placer_.take(worker.plan.job, worker.host->node);
-  by_pid_[worker.who.subject.pid] = &worker;
+  by_pid_[worker.who.subject.pid] = away_[worker.number] = &worker;
   post(worker, *worker.launch);
 }
 
@@ -169,7 +177,8 @@ void StandIns::on_message(const Origin& host, uint64_t number, const spread::Mes
   if (found == workers_.end() || found->second.host != host) return;
   Worker& worker = found->second;
   if (const auto* refusal = std::get_if<spread::Refused>(&message)) return on_refused(worker, *refusal);
-  if (const auto* stop = std::get_if<spread::Stopped>(&message)) return on_stopped(worker, stop->signal);
+  if (const auto* stop = std::get_if<spread::Stopped>(&message))
+    return has_stop_under_way(worker) ? void() : on_stopped(worker, stop->signal);
   if (const auto* end = std::get_if<spread::Ended>(&message)) return on_ended(worker, *end);
   if (const auto* taken = std::get_if<spread::Taken>(&message)) {
     worker.untaken -= taken->bytes;
@@ -183,8 +192,8 @@ void StandIns::on_message(const Origin& host, uint64_t number, const spread::Mes
 
 void StandIns::on_refused(Worker& worker, const spread::Refused& refusal) {
   const std::string name = context_.node.map().find(worker.host->node)->name;
+  give_up_place(worker);
   leave_host(worker);
-  worker.host.reset();
   worker.untaken = 0;
   refusal.try_another ? place(worker) : keep_here(worker, fmt::format("on {}, {}", name, refusal.why));
   forget_if_over(worker);
@@ -192,20 +201,25 @@ void StandIns::on_refused(Worker& worker, const spread::Refused& refusal) {
 
 void StandIns::on_ended(Worker& worker, const spread::Ended& end) {
   if (worker.channel) worker.channel->send(end);
-  if (worker.place) leave_host(worker);
+  if (worker.place) give_up_place(worker);
   on_stopped(worker, 0);
-  if (end.is_last) worker.host.reset();
+  if (end.is_last) leave_host(worker);
   forget_if_over(worker);
 }
 
-void StandIns::leave_host(Worker& worker) {
+void StandIns::give_up_place(Worker& worker) {
   if (const auto found = by_pid_.find(worker.who.subject.pid);
       found != by_pid_.end() && found->second == &worker)
     by_pid_.erase(found);
   worker.place.reset();
+  worker.exit.reset();
+}
+
+void StandIns::leave_host(Worker& worker) {
+  away_.erase(worker.number);
+  worker.host.reset();
   for (Pending& flush : worker.flushes) flush.reset();
   worker.deliveries.clear();
-  worker.exit.reset();
 }
 
 // An expelled node's programs can no longer run, and calls that their undo could change wait for it.

@@ -30,7 +30,7 @@ class StandIns final : programs::ProcessObserver {
                        const std::function<void(int error, int32_t target, int32_t sender)>& done);
 
   void poll(Time now);
-  Time next_look() const { return by_pid_.empty() && doomed_.empty() ? kNever : next_look_; }
+  Time next_look() const { return away_.empty() && doomed_.empty() ? kNever : next_look_; }
 
   // Of the workers that run elsewhere.
   size_t size() const { return by_pid_.size(); }
@@ -43,13 +43,14 @@ class StandIns final : programs::ProcessObserver {
  private:
   static constexpr size_t kMostQueued = 1 << 16;  // signals for one worker
 
-  // Something is done when the last copy of this goes.
-  using Pending = std::shared_ptr<void>;
-
+  // What the origin has for a worker goes in one order. A signal holds up all that follows, until the worker
+  // has it. With neither a signal nor news, this is a flush, which only waits its turn.
   struct Delivery {
-    std::optional<spread::Signal> signal;  // none for a flush, which only waits its turn
+    std::optional<spread::Signal> signal;
     Pending pending;
     std::shared_ptr<int> error;  // if the sender is to know
+    std::unique_ptr<spread::Message> news;
+    size_t size = 0;  // of the news, which counts as untaken while it waits
   };
 
   struct Worker {
@@ -60,6 +61,7 @@ class StandIns final : programs::ProcessObserver {
     std::optional<spread::Launch> launch;  // until it has started
     spread::Plan plan;
     pid_t witness = 0;
+    pid_t heir = 0;
     int32_t group = 0;  // as the node numbers it
     pid_t host_group = 0;
     Placer::Place place;
@@ -76,6 +78,8 @@ class StandIns final : programs::ProcessObserver {
     bool awaits_node = false;
     bool is_stopped = false;
     bool is_leaving = false;
+
+    bool has_stand_in() const { return channel && (!is_leaving || heir != 0); }
   };
 
   void on_leaving(programs::ProcessId process, sysv::KeySpaceId, bool, const programs::ExitHold&) override;
@@ -92,11 +96,14 @@ class StandIns final : programs::ProcessObserver {
   void keep_here(Worker& worker, const std::string& why);
   void on_refused(Worker& worker, const spread::Refused& refusal);
   void on_ended(Worker& worker, const spread::Ended& end);
+  void give_up_place(Worker& worker);
   void leave_host(Worker& worker);
   void post(Worker& worker, const spread::Message& message);
   void forget_if_over(Worker& worker);
 
-  Pending afterwards(std::function<void()> done);
+  Worker* find_away(int32_t pid) const;
+  static bool has_stop_under_way(const Worker& worker);
+  void pass_on(Worker& worker, spread::Message news);
   void on_signal_request(Worker& worker, const spread::Message& message);
   void on_stopped(Worker& worker, int signal);
   void deliver(Worker& worker, Delivery delivery);
@@ -112,14 +119,16 @@ class StandIns final : programs::ProcessObserver {
   std::map<uint64_t, Worker> workers_;
   std::map<programs::ProcessId, Worker*> by_process_;
   std::map<int32_t, Worker*> by_pid_;  // those that run elsewhere
-  std::deque<int32_t> flushing_;
+  std::map<uint64_t, Worker*> away_;   // those, and those that have left processes behind there
+  std::deque<uint64_t> flushing_;
   std::map<programs::ProcessId, Time> doomed_;  // stand-ins of killed workers, and when to kill them too
   std::set<std::pair<uint64_t, size_t>> told_;  // jobs, and hashes of reasons
   uint64_t last_number_ = 0;
   ino_t checked_mounts_ = 0;
   programs::ProcessId checked_for_ = 0;  // which keeps that number from being used again
   Time check_mounts_at_;
-  int32_t swept_ = 0;
+  std::string proc_options_;  // as that check found them
+  uint64_t swept_ = 0;
   Time next_look_;
   Time next_sweep_;
   const std::shared_ptr<bool> alive_ =

@@ -1,6 +1,7 @@
 // A stand-in passes on the signals that it can block. The agent sees to the other two.
 
 #include <csignal>
+#include <ranges>
 
 #include "abi/spread_marks.h"
 #include "agent/spread/stand_ins.h"
@@ -33,43 +34,53 @@ bool is_due(uint64_t signals, int signal) { return (signals >> (signal - 1) & 1)
 
 }  // namespace
 
-StandIns::Pending StandIns::afterwards(std::function<void()> done) {
-  return {this, [alive = std::weak_ptr(alive_), done = std::move(done)](void*) {
-            if (!alive.expired()) done();
-          }};
+// The latest with this pid, which its process group can outlast.
+StandIns::Worker* StandIns::find_away(int32_t pid) const {
+  for (Worker* worker : away_ | std::views::values | std::views::reverse) {
+    if (worker->who.subject.pid == pid) return worker;
+  }
+  return nullptr;
 }
 
+// A worker that has not started needs no flush: see spread::Started.
 void StandIns::flush_signals(int32_t target, int32_t sender, std::function<void()> done) {
-  const Pending pending = afterwards(std::move(done));
+  const Pending pending = afterwards(alive_, std::move(done));
   const auto flush = [&](Worker& worker) {
-    if (!worker.channel || worker.flushes.size() + worker.deliveries.size() > kMostQueued / 2) return;
-    if (worker.is_leaving) return deliver(worker, {.pending = pending});
+    if (worker.launch || worker.flushes.size() + worker.deliveries.size() > kMostQueued / 2) return;
+    if (!worker.has_stand_in()) return deliver(worker, {.pending = pending});
     if (worker.flushes.empty() || !worker.flushes.back()) {
       worker.flush_by = context_.loop.turn_time() + kFlushPatience;
-      flushing_.push_back(worker.who.subject.pid);
+      flushing_.push_back(worker.number);
     }
     worker.flushes.push_back(pending);
     worker.channel->send(spread::Flush{});
     next_look_ = std::min(next_look_, context_.loop.turn_time() + kLookInterval);
   };
   if (by_pid_.contains(target)) flush(*by_pid_[target]);
-  if (target > 0 || by_pid_.empty()) return;
-  const pid_t senders_group = target == 0 ? getpgid(context_.server.host_thread(sender)) : 0;
-  for (const auto& [pid, worker] : by_pid_) {
+  if (target > 0 || away_.empty()) return;
+  pid_t senders_group = 0;
+  if (target == 0) {
+    const pid_t process = context_.server.host_thread(sender);
+    const Worker* ended = process == 0 ? find_away(sender) : nullptr;
+    senders_group = ended != nullptr ? ended->host_group : getpgid(process);
+  }
+  for (const auto& [number, worker] : away_) {
     if (target == 0 ? worker->host_group == senders_group : -worker->group == target) flush(*worker);
   }
 }
 
 bool StandIns::signal_worker(const programs::Signal& signal, std::function<void(int)> done) {
   const bool for_group = signal.target < 0;
-  if ((!for_group && signal.number != SIGKILL) || !contains(signal.leader())) return false;
-  Worker& worker = *by_pid_[signal.leader()];
-  if ((worker.launch && !for_group) || worker.is_leaving || !may_send(signal, worker.who)) return false;
+  if (!for_group && (signal.number != SIGKILL || !contains(signal.target))) return false;
+  Worker* const found = find_away(signal.leader());
+  if (found == nullptr) return false;
+  Worker& worker = *found;
+  if ((worker.launch && !for_group) || !worker.has_stand_in() || !may_send(signal, worker.who)) return false;
   if (!for_group) doomed_.emplace(worker.who.process, context_.loop.turn_time() + kLastWordsPatience);
   const auto error = std::make_shared<int>(0);
-  deliver(worker,
-          {spread::Signal{.number = signal.number, .for_new_group = for_group},
-           afterwards([error, done = std::move(done)] { done(*error); }), for_group ? error : nullptr});
+  deliver(worker, {spread::Signal{.number = signal.number, .for_new_group = for_group},
+                   afterwards(alive_, [error, done = std::move(done)] { done(*error); }),
+                   for_group ? error : nullptr});
   return true;
 }
 
@@ -78,9 +89,9 @@ bool StandIns::send_for_worker(const programs::Signal& signal,
   const bool for_group = !signal.queued && signal.value == spread::kStandInsGroup;
   const int32_t sender = for_group ? signal.target : signal.sender;
   const int32_t target = for_group ? 0 : signal.target;
-  Worker* worker = by_pid_.contains(sender) ? by_pid_[sender] : nullptr;
+  Worker* worker = for_group || contains(sender) ? find_away(sender) : nullptr;
   if (worker == nullptr && !for_group) return false;
-  if (worker == nullptr || !worker->channel || worker->is_leaving ||
+  if (worker == nullptr || !worker->has_stand_in() ||
       (sender != signal.sender && !may_send(signal, worker->who))) {
     done(ESRCH, target, sender);
   } else {
@@ -126,19 +137,29 @@ void StandIns::on_leaving(programs::ProcessId process, sysv::KeySpaceId, bool, c
   deliver_unblockable(worker, SIGKILL, for_group);
 }
 
+// Or the end of one. Either outdates what the host reports meanwhile.
+bool StandIns::has_stop_under_way(const Worker& worker) {
+  return std::ranges::any_of(worker.deliveries, [](const Delivery& delivery) {
+    return delivery.signal && (delivery.signal->number == SIGSTOP || delivery.signal->number == SIGCONT);
+  });
+}
+
 void StandIns::on_stopped(Worker& worker, int signal) {
   const bool is_stopped = signal != 0;
-  const auto outdates_it = [](const Delivery& delivery) {
-    return delivery.signal && (delivery.signal->number == SIGSTOP || delivery.signal->number == SIGCONT);
-  };
-  if (!by_process_.contains(worker.who.process) || std::ranges::any_of(worker.deliveries, outdates_it) ||
-      std::exchange(worker.is_stopped, is_stopped) == is_stopped)
+  if (!by_process_.contains(worker.who.process) || std::exchange(worker.is_stopped, is_stopped) == is_stopped)
     return;
   if (worker.channel && signal != SIGSTOP) worker.channel->send(spread::Stopped{signal, worker.continues});
   if (is_stopped && signal != SIGSTOP) return;  // which it blocks, and must take by itself
   siginfo_t info{.si_signo = is_stopped ? SIGSTOP : SIGCONT, .si_code = SI_QUEUE};
   info.si_value.sival_int = spread::kOwnContinue;
   syscall(SYS_pidfd_send_signal, worker.who.pidfd, info.si_signo, &info, 0);
+}
+
+void StandIns::pass_on(Worker& worker, spread::Message news) {
+  if (worker.deliveries.empty()) return post(worker, news);
+  const size_t size = spread::to_bytes(news).size();
+  worker.untaken += size;
+  deliver(worker, {.news = std::make_unique<spread::Message>(std::move(news)), .size = size});
 }
 
 void StandIns::deliver(Worker& worker, Delivery delivery) {
@@ -152,7 +173,10 @@ void StandIns::deliver_next(Worker& worker, int error) {
   if (worker.deliveries.front().error) *worker.deliveries.front().error = error;
   std::vector<Pending> finished;
   do {
-    finished.push_back(std::move(worker.deliveries.front().pending));
+    Delivery& first = worker.deliveries.front();
+    worker.untaken -= first.size;
+    if (first.news) post(worker, *first.news);
+    finished.push_back(std::move(first.pending));
     worker.deliveries.pop_front();
   } while (!worker.deliveries.empty() && !worker.deliveries.front().signal);
   if (!worker.deliveries.empty()) post(worker, *worker.deliveries.front().signal);
@@ -165,7 +189,7 @@ void StandIns::deliver_unblockable(Worker& worker, int signal, bool for_group) {
   skip_flushes(worker);
   if (signal != SIGKILL) return;
   for (auto& done : std::exchange(worker.kills, {}))
-    deliver(worker, {.pending = afterwards([done = std::move(done)] { done(0); })});
+    deliver(worker, {.pending = afterwards(alive_, [done = std::move(done)] { done(0); })});
 }
 
 void StandIns::skip_flushes(Worker& worker) {
@@ -175,29 +199,31 @@ void StandIns::skip_flushes(Worker& worker) {
 }
 
 void StandIns::look_for_stop(Worker& worker) {
-  if (worker.is_leaving || worker.launch || !is_stopped(worker.who.host_pid)) return;
+  const pid_t process = worker.heir != 0 ? worker.heir : worker.who.host_pid;
+  if (!worker.has_stand_in() || worker.launch || !is_stopped(process)) return;
   if (std::exchange(worker.is_stopped, true)) return skip_flushes(worker);
-  const bool for_group =
-      is_due(programs::proc::due_signals(worker.witness).stopping, SIGSTOP) || is_stopped(worker.witness);
+  const bool for_group = worker.heir != 0 ||
+                         is_due(programs::proc::due_signals(worker.witness).stopping, SIGSTOP) ||
+                         is_stopped(worker.witness);
   deliver_unblockable(worker, SIGSTOP, for_group);
 }
 
 void StandIns::poll(Time now) {
   if (now < next_look()) return;
   for (size_t left = std::min(kLooksAtATime, flushing_.size()); left > 0; --left) {
-    const auto found = by_pid_.find(flushing_.front());
+    const auto found = away_.find(flushing_.front());
     flushing_.pop_front();
-    if (found == by_pid_.end() || found->second->flushes.empty() || !found->second->flushes.back()) continue;
+    if (found == away_.end() || found->second->flushes.empty() || !found->second->flushes.back()) continue;
     flushing_.push_back(found->first);
     Worker& worker = *found->second;
     look_for_stop(worker);
-    if (context_.warden.frozen() || worker.launch) worker.flush_by = now + kFlushPatience;
+    if (context_.warden.frozen()) worker.flush_by = now + kFlushPatience;
     if (now >= worker.flush_by) skip_flushes(worker);
   }
-  for (size_t left = now < next_sweep_ ? 0 : std::min(kLooksAtATime, size()); left > 0; --left) {
-    const auto next = by_pid_.upper_bound(swept_);
-    const auto [pid, worker] = next == by_pid_.end() ? *by_pid_.begin() : *next;
-    swept_ = pid;
+  for (size_t left = now < next_sweep_ ? 0 : std::min(kLooksAtATime, away_.size()); left > 0; --left) {
+    const auto next = away_.upper_bound(swept_);
+    const auto [number, worker] = next == away_.end() ? *away_.begin() : *next;
+    swept_ = number;
     look_for_stop(*worker);
   }
   std::erase_if(doomed_, [&](const auto& entry) {

@@ -64,8 +64,9 @@ void raise_ambient(uint64_t capabilities);
 Admission ask_to_enter(const char* run_dir, std::string_view space);
 
 // Gives the calling process, already in the node's pid namespace, a mount namespace with the node's /proc,
-// and the node's directory and the shim at their fixed paths.
-void mount_node_view(const Admission& admission);
+// and the node's directory and the shim at their fixed paths. Without `proc_options`, that /proc hides what
+// the caller's does.
+void mount_node_view(const Admission& admission, std::string proc_options = {});
 
 struct Helper {
   os::Fd socket;

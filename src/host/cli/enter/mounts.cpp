@@ -59,7 +59,8 @@ void mount_listings(const fs::path& socket) {
 
 }  // namespace
 
-void mount_node_view(const Admission& admission) {
+void mount_node_view(const Admission& admission, std::string proc_options) {
+  if (proc_options.empty()) proc_options = privacy_options();
   os::Fd run_dir(os::must(open_tree(admission.run_dir.get(), "",
                                     OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_EMPTY_PATH | AT_RECURSIVE),
                           "cannot copy the mount of the node's directory"));
@@ -84,7 +85,7 @@ void mount_node_view(const Admission& admission) {
   if (const fs::path shm = node / warden::kOwnShm; fs::exists(shm))
     os::must(mount(shm.c_str(), "/dev/shm", nullptr, MS_BIND, nullptr), "cannot mount the node's /dev/shm");
 
-  os::must(mount("proc", "/proc", "proc", kInert, privacy_options().c_str()), "cannot mount /proc");
+  os::must(mount("proc", "/proc", "proc", kInert, proc_options.c_str()), "cannot mount /proc");
   mount_listings(node / warden::kListingsSocket);
   const fs::path limits = warden::limits_folder(node, admission.space);
   bind_read_only("/proc/sysvipc", node / warden::kIpcView / warden::kProcListings);

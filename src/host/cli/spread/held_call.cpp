@@ -81,6 +81,12 @@ void HeldCall::answer(std::optional<long> result) const {
   tracer::answer(listener_, notice_, result);
 }
 
+void HeldCall::answer_at(uint64_t address, long result) const {
+  const auto value = static_cast<int>(result);
+  if (result < 0) return answer(result);
+  answer(is_alive() && tracer::poke(thread(), address, &value, sizeof value) ? 0 : -EFAULT);
+}
+
 bool HeldCall::is_read() const {
   return is_among(number, {SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2, SYS_vmsplice});
 }

@@ -37,6 +37,9 @@ class HeldCall : public programs::SystemCall {
   // Without a result, the call goes on to this machine's kernel.
   void answer(std::optional<long> result = std::nullopt) const;
 
+  // For a call that stores its result in an int, unless that is an error.
+  void answer_at(uint64_t address, long result) const;
+
   bool is_read() const;
   bool is_write() const;
 

@@ -1,5 +1,7 @@
 #include "cli/spread/held_calls.h"
 
+#include <sys/prctl.h>
+
 #include "cli/spread/remote_files.h"
 #include "os/packet.h"
 #include "os/proc.h"
@@ -36,7 +38,11 @@ bool HeldCalls::serve(int tracer) {
   if (!listener_) listener_ = std::move(listener);
   const HeldCall call(listener_.get(), held.notice);
   const uint32_t stream = std::countr_zero(held.streams.to_ullong());
-  if (Guest::is_poll(call)) {
+  if (call.number == SYS_prctl) {
+    serve_death_signal(call);
+  } else if (call.number == SYS_io_submit) {
+    call.answer(-EINVAL);  // this machine's kernel would read the wrong bytes
+  } else if (Guest::is_poll(call)) {
     pipes_.serve_poll(call, held.streams);
   } else if (Guest::is_splice(call)) {
     splices_.serve(call, stream);
@@ -44,6 +50,14 @@ bool HeldCalls::serve(int tracer) {
     serve_on(call, stream);
   }
   return true;
+}
+
+void HeldCalls::serve_death_signal(const HeldCall& call) {
+  const DeathSignalCall made{.sets = static_cast<int>(call.arguments[0]) == PR_SET_PDEATHSIG,
+                             .signal = static_cast<uint64_t>(call.arguments[1])};
+  origin_.ask(call.thread(), made, [=](const FileAnswer& got) {
+    made.sets ? call.answer(got.result) : call.answer_at(call.arguments[1], got.result);
+  });
 }
 
 void HeldCalls::serve_on(const HeldCall& call, uint32_t stream) {
@@ -62,8 +76,21 @@ void HeldCalls::serve_regular(const HeldCall& call, int descriptor) {
                              .flags = static_cast<int32_t>(call.arguments[2])},
                             [call](const FileAnswer& got) { call.answer(got.result); }));
   }
+  if (call.number == SYS_fcntl) {  // both copies of the flags change
+    return void(origin_.ask(
+        call.thread(),
+        {.verb = FileCall::Verb::SetFlags,
+         .descriptor = descriptor,
+         .flags = static_cast<int32_t>(call.arguments[2])},
+        [call](const FileAnswer& got) { got.result < 0 ? call.answer(got.result) : call.answer(); }));
+  }
+  if (call.number == SYS_ioctl) {
+    return void(
+        origin_.ask(call.thread(), {.verb = FileCall::Verb::CountUnread, .descriptor = descriptor},
+                    [call](const FileAnswer& got) { call.answer_at(call.arguments[2], got.result); }));
+  }
   if (call.offset() ? call.offset() < 0 : call.is_read() || call.size() == 0) return call.answer();
-  files_.serve({call, descriptor, call.offset(), call.has_flag(RWF_APPEND) || (flags & O_APPEND) != 0});
+  files_.serve({call, descriptor, call.offset(), call.has_flag(RWF_APPEND)});
 }
 
 }  // namespace keyspan::spread

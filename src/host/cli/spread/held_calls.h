@@ -22,6 +22,7 @@ class HeldCalls {
   int look() { return splices_.look(); }
 
  private:
+  void serve_death_signal(const HeldCall& call);
   void serve_on(const HeldCall& call, uint32_t stream);
   void serve_regular(const HeldCall& call, int descriptor);
 

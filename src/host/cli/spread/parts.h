@@ -3,16 +3,17 @@
 // keyspan-spread: the two ends of a worker that runs on another node. See spread/protocol.h.
 
 #include <fcntl.h>
-#include <sys/types.h>
+#include <sys/stat.h>
 
 #include "cli/enter/enter.h"
+#include "cli/spread/program.h"
 #include "spread/plan.h"
 #include "spread/protocol.h"
 
 namespace keyspan::spread {
 
 // Takes the place of a program that has just been executed, with its user's rights.
-[[noreturn]] void stand_in(const char* plan, const char* program, char** arguments, char** environment);
+[[noreturn]] void stand_in(const char* plan, const Program& program);
 
 // Starts a worker for the agent, which is at standard input, and serves it to its end. Needs root.
 void run_guest(const char* run_dir, bool needs_allocation);
@@ -29,6 +30,8 @@ struct KernelAction {
   uint64_t mask = 0;
 };
 
+// The shim's fstat would ask the cluster for a device number.
+struct stat status_of(int file);
 FileId id_of(int file);
 
 // For the runner's child, which is in the node and still root. `pipes` has the worker's end for each pipe

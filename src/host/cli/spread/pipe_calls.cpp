@@ -43,11 +43,7 @@ void PipeCalls::control(const HeldCall& call, uint32_t stream) {
                                                                           : Verb::GetSize;
   const PipeCall made{.verb = verb, .stream = stream, .size = static_cast<uint32_t>(call.arguments[2])};
   origin_.ask(call.thread(), made, [=](const FileAnswer& got) {
-    if (verb != Verb::CountUnread || got.result < 0) return call.answer(got.result);
-    const auto count = static_cast<int>(got.result);
-    call.answer(call.is_alive() && tracer::poke(call.thread(), call.arguments[2], &count, sizeof count)
-                    ? 0
-                    : -EFAULT);
+    verb == Verb::CountUnread ? call.answer_at(call.arguments[2], got.result) : call.answer(got.result);
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 
@@ -25,8 +26,13 @@ int64_t RealFiles::run(FileCall& call, std::string& bytes) {
   switch (call.verb) {
     case Verb::Echo:
       return 0;
-    case Verb::Open:
-      return marked(SYS_open, fmt::format("/proc/self/fd/{}", file).c_str(), call.flags | O_CLOEXEC);
+    case Verb::Open: {
+      const long opened =
+          marked(SYS_open, fmt::format("/proc/self/fd/{}", file).c_str(), call.flags | O_CLOEXEC);
+      if (opened >= 0)
+        marked(SYS_fcntl, opened, F_SETFL, call.flags & ~O_APPEND);  // each write says that itself
+      return opened;
+    }
     case Verb::Flush: {  // NFS reports a full disk at the close of any copy
       const long copy = marked(SYS_dup, file);
       return copy < 0 ? copy : marked(SYS_close, copy);
@@ -65,6 +71,13 @@ int64_t RealFiles::run(FileCall& call, std::string& bytes) {
       return marked(SYS_fchmod, file, call.flags);
     case Verb::SetTimes:
       return marked(SYS_utimensat, file, nullptr, call.bytes.data(), 0);
+    case Verb::SetFlags:
+      return marked(SYS_fcntl, file, F_SETFL, call.flags & (O_APPEND | O_NONBLOCK | O_NOATIME));
+    case Verb::CountUnread: {
+      uint32_t count = 0;  // beyond the end it is negative, yet no error
+      const long result = marked(SYS_ioctl, file, FIONREAD, &count);
+      return result < 0 ? result : count;
+    }
     case Verb::Sync:
       return marked(SYS_fsync, file);
   }

@@ -28,23 +28,23 @@ std::tuple<dev_t, ino_t, uint64_t> file_and_owner(const LockCall& call) {
 
 void RealLocks::serve(const LockCall& call) {
   if (call.verb == Verb::Interrupt) {
-    if (waiting_.erase(call.number) != 0) channel_.send(FileAnswer{call.number, -EINTR});
+    if (waiting_.erase(call.number) != 0) send_(FileAnswer{call.number, -EINTR});
   } else if (call.verb == Verb::Release) {
     holders_.erase(file_and_owner(call));
-    channel_.send(FileAnswer{call.number});
+    send_(FileAnswer{call.number});
   } else if (call.waits) {
     waiting_[call.number] = call;
     pause_ = 0ms;
     retry();
   } else {
-    channel_.send(attempt(call));
+    send_(attempt(call));
   }
 }
 
 int RealLocks::retry() {
   std::erase_if(waiting_, [&](const auto& entry) {
     const FileAnswer answer = attempt(entry.second);
-    if (answer.result != -EAGAIN) channel_.send(answer);
+    if (answer.result != -EAGAIN) send_(answer);
     return answer.result != -EAGAIN;
   });
   pause_ = std::clamp(2 * pause_, 1ms, kLongestPause);

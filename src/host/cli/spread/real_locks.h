@@ -15,7 +15,7 @@ namespace keyspan::spread {
 // tries a contended lock again and again in place of sleeping on it.
 class RealLocks {
  public:
-  explicit RealLocks(Channel& channel) : channel_(channel) {}
+  explicit RealLocks(Send send) : send_(std::move(send)) {}
 
   void serve(const LockCall& call);
 
@@ -26,7 +26,7 @@ class RealLocks {
   FileAnswer attempt(const LockCall& call);
   int holder_for(const LockCall& call);
 
-  Channel& channel_;
+  const Send send_;
   std::map<uint64_t, LockCall> waiting_;  // by number
   std::chrono::milliseconds pause_{};
   // The worker and its children must exclude each other, so each has an open file for its record locks.

@@ -131,7 +131,7 @@ void RealPipes::look(uint32_t stream) {
 void RealPipes::tell(uint32_t stream, uint32_t events) {
   Pipe& pipe = pipes_.at(stream);
   if (std::exchange(pipe.told, events) != events || pipe.unreported >= kReportedAtATime)
-    channel_.send(Flow{stream, events, std::exchange(pipe.unreported, 0)});
+    send_(Flow{stream, events, std::exchange(pipe.unreported, 0)});
 }
 
 bool RealPipes::has_unwritten() const {

@@ -15,7 +15,7 @@ namespace keyspan::spread {
 // without waiting, writes its late output, and tells the runner when they become ready.
 class RealPipes {
  public:
-  explicit RealPipes(Channel& channel) : channel_(channel) {}
+  explicit RealPipes(Send send) : send_(std::move(send)) {}
 
   void add(uint32_t stream, os::Fd file, bool is_input);
 
@@ -43,7 +43,7 @@ class RealPipes {
   void look(uint32_t stream);
   void tell(uint32_t stream, uint32_t events);
 
-  Channel& channel_;
+  const Send send_;
   std::map<uint32_t, Pipe> pipes_;
 };
 

@@ -22,7 +22,7 @@ using namespace std::chrono_literals;
 using fuse::parse;
 using Verb = FileCall::Verb;
 
-constexpr uint64_t kFirstFile = FUSE_ROOT_ID + 1;
+constexpr uint64_t kFirstFile = kFirstForwardedInode;
 constexpr uint32_t kLargestPiece = Channel::kLargestPiece;
 constexpr uint16_t kPagesInPiece = 256;  // each buffer of a writev takes at least one
 constexpr size_t kBufferSize = kLargestPiece + FUSE_MIN_READ_BUFFER;
@@ -176,6 +176,8 @@ void RemoteFiles::serve_file(const fuse_in_header& header, std::span<const std::
       return lock(header, parse<fuse_lk_in>(body));
     case FUSE_FLUSH:
       return flush(header, parse<fuse_flush_in>(body));
+    case FUSE_GETXATTR:
+      return identify(header, body);
     case FUSE_IOCTL:
       return send(header.unique, ENOTTY);
     default:
@@ -305,6 +307,14 @@ void RemoteFiles::describe(const fuse_in_header& header) {
     answer(header.unique, fuse_attr_out{.attr = status});
   };
   ask(header, {.verb = Verb::Status, .descriptor = any_descriptor(header.nodeid)}, hear);
+}
+
+void RemoteFiles::identify(const fuse_in_header& header, std::span<const std::byte> body) {
+  const std::string_view name = reinterpret_cast<const char*>(&body[sizeof(fuse_getxattr_in)]);
+  if (name != kIdentityAttribute || parse<fuse_getxattr_in>(body).size != sizeof(FileIdentity))
+    return send(header.unique, EOPNOTSUPP);
+  const OpenFile& file = launch_.files.at(header.nodeid - kFirstFile);
+  answer(header.unique, FileIdentity{file.device, file.id.inode});
 }
 
 int RemoteFiles::any_descriptor(uint64_t node) const {

@@ -59,6 +59,7 @@ class RemoteFiles {
   void flush(const fuse_in_header& header, const fuse_flush_in& closed);
   void lock(const fuse_in_header& header, const fuse_lk_in& wanted);
   void describe(const fuse_in_header& header);
+  void identify(const fuse_in_header& header, std::span<const std::byte> body);
   int any_descriptor(uint64_t node) const;
 
   // `done` answers the request, if the call succeeds.

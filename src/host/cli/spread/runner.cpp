@@ -7,6 +7,7 @@
 #include <sched.h>
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
+#include <sys/ptrace.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
@@ -54,11 +55,31 @@ enter::Admission enter_as(const Rights& rights, const char* run_dir) {
   return admission;
 }
 
+// A Slurm that was built for several daemons on a machine, as Debian's is, puts the node's name into the
+// path.
+fs::path on_this_node(const fs::path& cgroup) {
+  const auto names_node = [](const std::string& name) {
+    return name.ends_with("_slurmstepd.scope") || name.starts_with("slurm_");
+  };
+  std::error_code none;
+  if (exists(cgroup, none)) return cgroup;
+  for (fs::path tree = cgroup; tree.has_relative_path(); tree = tree.parent_path()) {
+    if (!names_node(tree.filename())) continue;
+    for (const fs::directory_entry& other : fs::directory_iterator(tree.parent_path(), none)) {
+      fs::path found = other.path() / cgroup.lexically_relative(tree);
+      if (names_node(other.path().filename()) && exists(found, none)) return found;
+    }
+  }
+  return cgroup;
+}
+
 // The worker's own cgroup will be a child of the runner's.
-void join_job(const fs::path& cgroup) {
-  const os::Fd members(open((cgroup / "cgroup.procs").c_str(), O_WRONLY | O_CLOEXEC));
+void join(const fs::path& cgroup) {
+  const os::Fd members(open((on_this_node(cgroup) / "cgroup.procs").c_str(), O_WRONLY | O_CLOEXEC));
   os::must(members ? write(members.get(), "0", 1) : -1,
-           "cannot join its Slurm job's cgroup, which needs PrologFlags=Contain");
+           cgroup.native().find("/step_extern") != std::string::npos
+               ? "cannot join its Slurm job's cgroup, which needs PrologFlags=Contain"
+               : "cannot join its caller's cgroup for devices");
 }
 
 // A process group that neither the runner nor the worker leads. Its leader stays a zombie, which keeps the
@@ -89,6 +110,10 @@ std::optional<int> send_as(pid_t sender, uid_t user, pid_t group, pid_t target, 
   return WIFEXITED(status) ? std::optional(WEXITSTATUS(status)) : std::nullopt;
 }
 
+void make_mark(const fs::path& mark) {
+  os::must(os::Fd(creat(mark.c_str(), 0444)).get(), "cannot write in the run directory");
+}
+
 class Runner {
  public:
   Runner(Channel& channel, Launch& launch) : channel_(channel), launch_(launch) {}
@@ -102,7 +127,10 @@ class Runner {
  private:
   std::vector<os::Fd> forward_files();
   os::Fd open_in_cgroup(const char* name, int flags) const;
-  bool read_report();
+  bool follow_start();
+  std::string obstacle_at(int status) const;
+  void on_end(int status);
+  bool has_own_group() const;
   void on_message(Message& message);
   int send_signal(const Signal& signal) const;
   int look();
@@ -124,9 +152,11 @@ class Runner {
   enter::Admission admission_;
   enter::Helper tracer_;
   os::Fd events_;
-  os::Fd report_;  // until the worker's exec
+  os::Fd report_;
   os::Fd signals_;
   fs::path mark_;
+  fs::path group_mark_;
+  bool has_started_ = false;
   pid_t worker_ = 0;
   std::optional<int> status_;
   std::optional<Sync> sync_due_;
@@ -135,6 +165,7 @@ class Runner {
 Runner::~Runner() {
   kill_all();
   if (!status_) unlink(mark_.c_str());
+  unlink(group_mark_.c_str());
   while (wait(nullptr) > 0) continue;
 }
 
@@ -163,7 +194,7 @@ void Runner::start(const char* run_dir) {
   guest_.session.at_origin = launch_.session;
   guest_.group.here = make_group();
   guest_.group.at_origin = launch_.group;
-  for (const std::string& cgroup : rights.cgroups) join_job(cgroup);
+  for (const std::string& cgroup : rights.cgroups) join(cgroup);
   admission_ = enter_as(rights, run_dir);
   std::vector<os::Fd> pipes = forward_files();
   tracer_ = enter::fork_tracer(admission_);
@@ -190,9 +221,14 @@ void Runner::start(const char* run_dir) {
                   std::move(report));
   }
   guest_.host_pid = worker_;
+  os::must(ptrace(PTRACE_SEIZE, worker_, 0, PTRACE_O_TRACEEXEC | PTRACE_O_EXITKILL), "cannot hold its start");
   mark_ = fs::path(run_dir) / kGuestMarks / std::to_string(rights.pid);
-  os::must(os::Fd(creat(mark_.c_str(), 0444)).get(), "cannot write in the run directory");
-  if (launch_.group == rights.pid) guest_.group.here = worker_;
+  group_mark_ = mark_.native() + kGroupMark;
+  make_mark(mark_);
+  if (launch_.group == rights.pid) {
+    guest_.group.here = worker_;
+    make_mark(group_mark_);
+  }
   if (launch_.session != rights.pid)
     os::must(setpgid(worker_, guest_.group.here), "cannot set its process group");
   channel_.send(Entered{os::read_proc(worker_, "cgroup")});
@@ -221,23 +257,23 @@ std::vector<os::Fd> Runner::forward_files() {
 
 void Runner::serve() {
   for (int timeout_ms = -1; !channel_.is_broken(); timeout_ms = look()) {
-    // The report is looked at after the calls, so that no output overtakes Started.
     std::vector<pollfd> watched{{channel_.socket(), channel_.events()},
                                 {has_tracer_ ? tracer_.socket.get() : -1, POLLIN},
                                 {files_ ? files_->device() : -1, POLLIN},
-                                {report_ ? report_.get() : signals_.get(), POLLIN},
+                                {signals_.get(), POLLIN},
                                 {status_ ? events_.get() : -1, POLLPRI}};
     const size_t own = watched.size();
-    if (!report_) pipes_.watch(watched);
+    if (has_started_) pipes_.watch(watched);
     poller_.wait(watched, channel_.has_message() ? 0 : timeout_ms);
     channel_.flush();
     const auto [held_call, file_call, news] = std::tie(watched[1], watched[2], watched[3]);
-    if (!report_) pipes_.serve(std::span(watched).subspan(own));
-    if (report_ && news.revents != 0 && !read_report()) return;
+    if (has_started_) pipes_.serve(std::span(watched).subspan(own));
+    for (signalfd_siginfo info{}; news.revents != 0 && read(news.fd, &info, sizeof info) > 0;) continue;
+    if (!has_started_ && news.revents != 0 && !follow_start()) return;
     if (held_call.revents != 0) has_tracer_ = held_calls_.serve(held_call.fd);
     if (file_call.revents != 0) files_->serve();
     while (std::optional<Message> message = channel_.receive()) on_message(*message);
-    if (report_) continue;
+    if (!has_started_) continue;
     if (sync_due_) {
       if (files_) files_->catch_up();
       pipes_.catch_up(false);
@@ -255,21 +291,40 @@ void Runner::serve() {
   }
 }
 
-// Returns whether the worker has started.
-bool Runner::read_report() {
-  std::string why(PATH_MAX, '\0');
-  why.resize(std::max<ssize_t>(read(report_.get(), why.data(), why.size()), 0));
-  report_ = {};
-  if (!why.empty()) {
-    if (files_) files_->disconnect();
-    waitpid(worker_, nullptr, 0);  // its pid is about to be used on the origin
+// False if the worker is refused. After its exec it stays in our stop until Started comes back.
+bool Runner::follow_start() {
+  for (int status = 0; !has_started_ && waitpid(worker_, &status, WNOHANG) > 0;) {
+    if (const int event = status >> 16; WIFSTOPPED(status) && event != PTRACE_EVENT_EXEC) {
+      ptrace(PTRACE_CONT, worker_, 0, event == 0 ? WSTOPSIG(status) : 0);
+      continue;
+    }
+    if (!WIFSTOPPED(status)) on_end(status);
+    if (const std::string why = obstacle_at(status); !why.empty()) {
+      kill_all();
+      if (!status_) waitpid(worker_, nullptr, 0);  // its pid is about to be used on the origin
+      channel_.send(Refused{why});
+      return false;
+    }
+    has_started_ = true;
+    channel_.send(Started{});
   }
-  channel_.send(why.empty() ? Message(Started{}) : Refused{why});
-  return why.empty();
+  return true;
+}
+
+// The path may have changed between the worker's look and its exec.
+std::string Runner::obstacle_at(int status) const try {
+  if (WIFSTOPPED(status) && !launch_.is_script)
+    check_program(os::open_proc(worker_, "exe", O_PATH).get(), launch_.program_id);
+  std::string why(PATH_MAX, '\0');
+  why.resize(std::max<ssize_t>(recv(report_.get(), why.data(), why.size(), MSG_DONTWAIT), 0));
+  return why;
+} catch (const std::runtime_error& error) {
+  return error.what();
 }
 
 void Runner::on_message(Message& message) {
   poller_.note(message);
+  if (std::holds_alternative<Started>(message)) ptrace(PTRACE_DETACH, worker_, 0, 0);
   if (const auto* flow = std::get_if<Flow>(&message)) pipes_.on_flow(*flow);
   if (const auto* sync = std::get_if<Sync>(&message)) sync_due_ = *sync;
   if (const auto* adopted = std::get_if<Adopted>(&message)) guest_.parent = adopted->parent;
@@ -292,7 +347,7 @@ int Runner::look() {
 int Runner::send_signal(const Signal& signal) const {
   const pid_t target = signal.for_new_group ? -worker_ : signal.for_group ? -guest_.group.here : worker_;
   if (signal.number == SIGKILL && !status_ && !signal.for_new_group) kill(worker_, SIGKILL);
-  if (status_ && !signal.for_group) return ESRCH;
+  if (status_ && !signal.for_group && !(signal.for_new_group && has_own_group())) return ESRCH;
   if (signal.sender > 0 && !status_ && !signal.queued) {
     const pid_t in_node = signal.for_group ? 0 : launch_.rights.pid;
     if (const auto error =
@@ -310,15 +365,29 @@ int Runner::send_signal(const Signal& signal) const {
 
 // The kernel holds the worker's exit until its pages are saved and its undo is committed.
 void Runner::reap() {
-  for (signalfd_siginfo info{}; read(signals_.get(), &info, sizeof info) > 0;) continue;
   for (int status = 0; !status_ && waitpid(worker_, &status, WNOHANG | WUNTRACED | WCONTINUED) > 0;) {
     if (WIFEXITED(status) || WIFSIGNALED(status)) {
-      status_ = status;
-      unlink(mark_.c_str());
+      on_end(status);
     } else {
       channel_.send(Stopped{WIFSTOPPED(status) ? WSTOPSIG(status) : 0});
     }
   }
+}
+
+// A group that the worker has made can outlast it.
+void Runner::on_end(int status) {
+  status_ = status;
+  std::error_code none;
+  fs::rename(mark_, group_mark_, none);
+}
+
+// Once the worker has ended, its id may come to be a stranger's.
+bool Runner::has_own_group() const {
+  std::ifstream members(fmt::format("/proc/self/fd/{}/cgroup.procs", admission_.cgroup.get()));
+  for (pid_t member = 0; members >> member;) {
+    if (getpgid(member) == worker_) return true;
+  }
+  return false;
 }
 
 bool Runner::has_processes() const {

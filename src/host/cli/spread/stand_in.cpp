@@ -12,7 +12,6 @@
 #include <sys/wait.h>
 
 #include <cstring>
-#include <fstream>
 
 #include "abi/entry_protocol.h"
 #include "cli/spread/parts.h"
@@ -56,19 +55,33 @@ void say(std::string_view program, std::string_view what) {
   _exit(WEXITSTATUS(status));
 }
 
+bool is_for_own_write(const signalfd_siginfo& info) {
+  return (info.ssi_signo == SIGPIPE || info.ssi_signo == SIGXFSZ) && std::cmp_equal(info.ssi_pid, getpid());
+}
+
+// A helper with the worker's arguments would get the signals of `pidof` and `pkill -f`, as if for the group.
+void rename_self(const char* name, char** arguments) {
+  prctl(PR_SET_NAME, name);
+  char** last = arguments;
+  while (last[1] != nullptr) ++last;
+  strncpy(arguments[0], name, *last + strlen(*last) - arguments[0]);
+}
+
 // A child in the same process group, which blocks everything. Nothing in a signal says whether it was for the
 // group, but the kernel signals a group's newest members first, so the witness has such a one by the time
 // that we do.
 class Witness {
  public:
-  Witness() {
+  explicit Witness(char** arguments) {
     std::array<int, 2> ends{};
     os::must(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "cannot make a socket");
     socket_ = os::Fd(ends[0]);
     const os::Fd theirs(ends[1]);
     // With no SIGCHLD, which a worker that stays would find pending.
     pid_ = os::must(shim::to_libc(raw(SYS_clone, 0)), "cannot start a helper process");
-    if (pid_ == 0) serve(theirs.get());
+    if (pid_ != 0) return;
+    rename_self("keyspan-witness", arguments);
+    serve(theirs.get());
   }
   Witness(const Witness&) = delete;
   ~Witness() {
@@ -91,7 +104,6 @@ class Witness {
   static constexpr int kPatienceMs = 20;
 
   [[noreturn]] static void serve(int socket) {
-    prctl(PR_SET_NAME, "keyspan-witness");
     if (socket > 0) close_range(0, socket - 1, 0);
     close_range(socket + 1, ~0U, 0);
     for (int signal = 0; recv(socket, &signal, sizeof signal, 0) > 0;) {
@@ -112,7 +124,7 @@ class Witness {
 
 class StandIn {
  public:
-  explicit StandIn(Launch& launch) : launch_(launch) {}
+  StandIn(const Program& program, Launch& launch) : program_(program), launch_(launch) {}
 
   // Returns only if the worker is to run here, with what to tell its user.
   std::string run();
@@ -121,12 +133,18 @@ class StandIn {
   void survey();
   void on_message(Message& message);
   void on_started();
+  void tell(const Message& news);
+  bool is_for_group(const signalfd_siginfo& info) const;
   void pass_signals_on();
   void watch_parent();
+  void report_parent();
+  void serve(const DeathSignalCall& call);
   static int send_for_worker(const Kill& kill);
   void stop_if_due();
   void end_if_due();
+  void leave_heir();
 
+  const Program& program_;
   Launch& launch_;
   const os::Fd socket_ =
       os::connect_unix(std::filesystem::path(warden::kNodeDirectory) / kSpreadSocket, SOCK_STREAM);
@@ -134,9 +152,9 @@ class StandIn {
       static_cast<int>(raw(SYS_signalfd4, -1, &kAllSignals, sizeof kAllSignals, SFD_CLOEXEC | SFD_NONBLOCK))};
   Channel channel_{socket_.get()};
   Poller poller_;
-  RealPipes pipes_{channel_};
+  RealPipes pipes_{std::bind_front(&StandIn::tell, this)};
   RealFiles files_;
-  RealLocks locks_{channel_};
+  RealLocks locks_{std::bind_front(&StandIn::tell, this)};
   std::optional<Witness> witness_;
   os::Fd parent_;
   bool started_ = false;  // until then signals stay pending, since the worker may yet run here
@@ -168,10 +186,7 @@ std::string StandIn::run() {
       on_message(*message);
     }
     if (channel_.is_broken() && !is_over_) end_as(SIGKILL);
-    if (watched[2].revents != 0) {
-      watch_parent();
-      channel_.send(Adopted{getppid()});
-    }
+    if (watched[2].revents != 0) report_parent();
     if (started_) pass_signals_on();
     stop_if_due();
     end_if_due();
@@ -180,12 +195,11 @@ std::string StandIn::run() {
 
 void StandIn::survey() {
   try {
-    if (launch_.arguments.size() + launch_.environment.size() > Channel::kLargestMessage / 2)
-      throw std::runtime_error("its arguments and environment are too large");
+    program_.describe(launch_);
     watch_parent();
     survey_process(launch_);
     launch_.files = survey_files(Plan::parse(launch_.plan).value_or(Plan{}));
-    launch_.witness = witness_.emplace().pid();
+    launch_.witness = witness_.emplace(program_.arguments).pid();
     kill(launch_.witness,
          0);  // gets an exit word, so that an exit that waits for the worker holds up no other
   } catch (const std::exception& error) {
@@ -200,17 +214,38 @@ void StandIn::watch_parent() {
   }
 }
 
+void StandIn::report_parent() {
+  watch_parent();
+  tell(Adopted{getppid()});
+}
+
+// A worker next looks whether its parent had ended already.
+void StandIn::serve(const DeathSignalCall& call) {
+  int present = 0;
+  prctl(PR_GET_PDEATHSIG, &present);
+  const long result = call.sets ? raw(SYS_prctl, PR_SET_PDEATHSIG, call.signal) : present;
+  report_parent();
+  tell(FileAnswer{call.number, result});
+}
+
+// Whatever has been seen here may be the effect of a signal, or of a later step of its sender's.
+void StandIn::tell(const Message& news) {
+  if (started_) pass_signals_on();
+  channel_.send(news);
+}
+
 void StandIn::on_message(Message& message) {
   poller_.note(message);
   if (auto* data = std::get_if<Data>(&message)) pipes_.on_data(std::move(*data));
-  if (auto* call = std::get_if<PipeCall>(&message)) channel_.send(pipes_.serve(*call));
+  if (auto* call = std::get_if<PipeCall>(&message)) tell(pipes_.serve(*call));
+  if (const auto* call = std::get_if<DeathSignalCall>(&message)) serve(*call);
   if (std::holds_alternative<Started>(message)) on_started();
   if (std::holds_alternative<Flush>(message)) ++flushes_due_;
   if (std::holds_alternative<Sync>(message)) channel_.send(message);
   if (auto* call = std::get_if<FileCall>(&message)) {
     // A worker that could not start closes its files, and will need them here.
     if (!started_ && call->verb == FileCall::Verb::Close) call->verb = FileCall::Verb::Echo;
-    channel_.send(files_.serve(*call));
+    tell(files_.serve(*call));
   }
   if (const auto* lock = std::get_if<LockCall>(&message)) locks_.serve(*lock);
   if (const auto* kill = std::get_if<Kill>(&message)) channel_.send(Done{send_for_worker(*kill)});
@@ -232,23 +267,31 @@ void StandIn::on_started() {
     for (const int copy : std::span(file.descriptors).subspan(1)) close(copy);
     if (!file.is_regular()) pipes_.add(stream, os::Fd(file.descriptors[0]), file.is_input());
   }
+  const rlimit none{RLIM_INFINITY, RLIM_INFINITY};
+  setrlimit(RLIMIT_CPU, &none);
+  tell(Started{});
+}
+
+// No one knows the heir's pid.
+bool StandIn::is_for_group(const signalfd_siginfo& info) const {
+  if (is_heir_) return !is_for_own_write(info);
+  return (info.ssi_code == SI_USER || info.ssi_code == SI_KERNEL) &&
+         witness_->take(static_cast<int>(info.ssi_signo));
 }
 
 void StandIn::pass_signals_on() {
   for (signalfd_siginfo info{}; read(signals_.get(), &info, sizeof info) > 0;) {
     const int number = static_cast<int>(info.ssi_signo);
     const bool queued = info.ssi_code == SI_QUEUE;
-    const bool may_be_groups = info.ssi_code == SI_USER || info.ssi_code == SI_KERNEL;
-    const bool for_group = may_be_groups && witness_ && witness_->take(number);
-    const bool is_own = std::cmp_equal(info.ssi_pid, getpid()) && !for_group;  // as SIGPIPE is
+    const bool for_group = is_for_group(info);
+    const bool is_own = is_for_own_write(info) && !for_group;
     if (is_own || (number == SIGCONT && queued && info.ssi_int == kOwnContinue)) continue;
     if (number == SIGCONT) {
       ++continues_;
       stop_due_ = 0;
     }
     is_urged_ |= status_ && (number == SIGTERM || number == SIGINT || number == SIGHUP);
-    channel_.send(
-        Signal{number, for_group || is_heir_, static_cast<int32_t>(info.ssi_pid), queued, info.ssi_ptr});
+    channel_.send(Signal{number, for_group, static_cast<int32_t>(info.ssi_pid), queued, info.ssi_ptr});
   }
   for (; flushes_due_ > 0; --flushes_due_) channel_.send(Flush{});
 }
@@ -270,17 +313,21 @@ int StandIn::send_for_worker(const Kill& kill) {
 // The agent says that the worker runs again, and then sends SIGCONT. So either the message is here, or that
 // signal will cancel the stop.
 void StandIn::stop_if_due() {
-  const int signal = stop_due_;
-  if (signal == 0) return;
-  const SignalSet only = shim::signal_bit(signal);
-  const timespec no_wait{};
-  std::signal(signal, SIG_DFL);
-  marked(SYS_tgkill, getpid(), getpid(), signal);
-  while (std::optional<Message> message = channel_.receive()) on_message(*message);
-  if (std::exchange(stop_due_, 0) == 0 || status_)
-    return void(raw(SYS_rt_sigtimedwait, &only, nullptr, &no_wait, sizeof only));
-  set_blocked(~only);
-  set_blocked(kAllSignals);
+  while (stop_due_ != 0 && !status_) {
+    const SignalSet only = shim::signal_bit(stop_due_);
+    std::signal(stop_due_, SIG_DFL);
+    marked(SYS_tgkill, getpid(), getpid(), stop_due_);
+    if (std::optional<Message> message = channel_.receive()) {
+      const timespec no_wait{};
+      raw(SYS_rt_sigtimedwait, &only, nullptr, &no_wait, sizeof only);
+      on_message(*message);
+      pass_signals_on();
+    } else {
+      stop_due_ = 0;
+      set_blocked(~only);
+      set_blocked(kAllSignals);
+    }
+  }
 }
 
 // A child, the heir, takes over what outlasts the worker: its descendants, or output that nobody has read
@@ -290,45 +337,47 @@ void StandIn::end_if_due() {
   const bool is_done = is_over_ && !pipes_.has_unwritten();
   if (is_heir_ && is_done) _exit(0);
   if (is_heir_ || (pipes_.has_unwritten() && !is_urged_)) return;
+  if (!is_done) leave_heir();
+  if (is_heir_) return;
   witness_.reset();
-  if (is_done || fork() != 0) end_as(*status_);
-  prctl(PR_SET_NAME, "keyspan-heir");
-  is_heir_ = true;
-  parent_ = {};
+  end_as(*status_);
 }
 
-std::string join(char** words) {
-  std::string text;
-  for (; *words != nullptr; ++words) text.append(*words) += '\0';
-  return text;
-}
-
-// The kernel has put a script's interpreter in front of its path, and will do so again.
-char** without_interpreter(const char* program, char** arguments) {
-  std::array<char, 2> start{};
-  std::ifstream(program).read(start.data(), start.size());
-  if (start != std::array{'#', '!'}) return arguments;
-  for (char** word = arguments + 1; *word != nullptr; ++word) {
-    if (strcmp(*word, program) == 0) return word;
+// A fork passes on no pending signal. So the heir waits until it has been given those for the group, each of
+// which is one with any copy that it has had itself.
+void StandIn::leave_heir() {
+  channel_.drain();
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) return;
+  const os::Fd latch(ends[0]);
+  os::Fd holder(ends[1]);
+  const pid_t heir = fork();
+  if (heir < 0) return;
+  if (heir == 0) {
+    rename_self("keyspan-heir", program_.arguments);
+    is_heir_ = true;
+    parent_ = {};
+    holder = {};
+    for (pollfd opened{latch.get()}; poll(&opened, 1, -1) <= 0;) continue;
+    return;
   }
-  return arguments;
+  for (signalfd_siginfo info{}; read(signals_.get(), &info, sizeof info) > 0;) {
+    if (is_for_group(info)) marked(SYS_kill, heir, info.ssi_signo);
+  }
+  channel_.send(Heir{heir});
+  channel_.drain();
 }
 
 }  // namespace
 
-void stand_in(const char* plan, const char* program, char** arguments, char** environment) {
+void stand_in(const char* plan, const Program& program) {
   const SignalSet blocked = set_blocked(kAllSignals);
-  prctl(PR_SET_NAME, basename(program));
-  arguments = without_interpreter(program, arguments);
-  Launch launch{.plan = plan,
-                .program = program,
-                .arguments = join(arguments),
-                .environment = join(environment),
-                .blocked = blocked};
-  if (const std::string why = StandIn(launch).run(); !why.empty()) say(program, kStays + why);
+  prctl(PR_SET_NAME, basename(program.path));
+  Launch launch{.plan = plan, .program = program.path, .blocked = blocked};
+  if (const std::string why = StandIn(program, launch).run(); !why.empty()) say(program.path, kStays + why);
   set_blocked(blocked);
-  execve(program, arguments, environment);
-  say(program, fmt::format("cannot be run: {}", strerror(errno)));
+  program.run_here();
+  say(program.path, fmt::format("cannot be run: {}", strerror(errno)));
   _exit(enter::kExitCannotExecute);
 }
 

@@ -30,13 +30,6 @@ constexpr std::string_view kClusterTypes[] = {"cifs", "smb3",   "ocfs2", "9p",  
 // A parent closes its copy of a child's file soon after the fork. The waits for that add up to twice this.
 constexpr auto kLongestWaitForClose = 128ms;
 
-// The shim's fstat would ask the cluster for a device number.
-struct stat status_of(int file) {
-  struct stat status{};
-  os::must(shim::to_libc(shim::marked(SYS_fstat, file, &status)), "cannot examine a file");
-  return status;
-}
-
 // The type and source of the file's mount, if they mean the same on every machine.
 std::optional<std::string> network_name_of(dev_t device) {
   const std::string number = fmt::format("{}:{}", major(device), minor(device));
@@ -174,6 +167,12 @@ std::vector<OpenFile> list_files() {
 
 }  // namespace
 
+struct stat status_of(int file) {
+  struct stat status{};
+  os::must(shim::to_libc(shim::marked(SYS_fstat, file, &status)), "cannot examine a file");
+  return status;
+}
+
 FileId id_of(int file) {
   static std::string boot;
   if (boot.empty()) std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
@@ -197,6 +196,7 @@ std::vector<OpenFile> survey_files(const Plan& plan) {
     } else if (S_ISREG(status.st_mode) || S_ISDIR(status.st_mode)) {
       file.way = way_of_file(file, status, plan);
       if (file.is_regular() && (file.flags & O_DIRECT) != 0) refuse(file, "open for direct I/O");
+      if (struct stat shown{}; file.is_regular() && fstat(number, &shown) == 0) file.device = shown.st_dev;
       file.offset = lseek(number, 0, SEEK_CUR);
     } else if (S_ISFIFO(status.st_mode)) {
       file.way = way_of_pipe(file);

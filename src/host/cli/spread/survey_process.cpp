@@ -21,6 +21,9 @@ void refuse_what_exec_keeps() {
     if (itimerval timer{}; getitimer(kind, &timer) == 0 && timerisset(&timer.it_value))
       throw std::runtime_error("it has a timer running");
   }
+  // The stand-in's work would count against it.
+  if (rlimit time{}; getrlimit(RLIMIT_CPU, &time) == 0 && time.rlim_max != RLIM_INFINITY)
+    throw std::runtime_error("it has a hard limit on CPU time; `ulimit -S -t` sets one that can be carried");
   if (access(fmt::format("{}{}", programs::kUndoMarksPath, getpid()).c_str(), F_OK) == 0)
     throw std::runtime_error("it has used SEM_UNDO before its exec");
 }
@@ -39,10 +42,6 @@ uint64_t ignored_signals() {
 
 void survey_process(Launch& launch) {
   refuse_what_exec_keeps();
-  struct stat program{};
-  os::must(stat(launch.program.c_str(), &program), "cannot find its file");
-  launch.program_size = program.st_size;
-  launch.program_time = program.st_mtime;
   launch.folder = std::filesystem::current_path();
   // A program goes to the root in order to depend on no folder.
   if (launch.folder != "/") launch.folder_id = id_of(os::Fd(open(".", O_PATH | O_CLOEXEC)).get());

@@ -67,10 +67,8 @@ bool is_at(const std::string& path, const FileId& id) {
 void find_folder_and_program(const Launch& launch) {
   if (!is_at(launch.folder, launch.folder_id) || chdir(launch.folder.c_str()) != 0)
     throw std::runtime_error(fmt::format("the folder {:?} is not shared", launch.folder));
-  struct stat program{};
-  os::must(stat(launch.program.c_str(), &program), "cannot find the program");
-  if (program.st_size != launch.program_size || program.st_mtime != launch.program_time)
-    throw std::runtime_error("the program has another size or time of change");
+  const os::Fd program(os::must(open(launch.program.c_str(), O_PATH | O_CLOEXEC), "cannot find the program"));
+  check_program(program.get(), launch.program_id);
 }
 
 os::Fd open_file(const OpenFile& file, uint32_t stream, os::Fd pipe, int remote_files) {
@@ -136,10 +134,10 @@ std::vector<char*> split(std::string& words) {
 void become_worker(Launch& launch, const enter::Admission& admission, const os::Fd& tracer,
                    std::vector<os::Fd> pipes, int remote_files, os::Fd report) {
   try {
-    enter::mount_node_view(admission);
+    enter::mount_node_view(admission, launch.rights.proc_options);
     enter::install_filter(tracer, 0, launch.parent);
     take_rights(launch.rights);
-    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    shim::marked(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
     if (char go = 0; read(report.get(), &go, 1) != 1) _exit(enter::kExitKeyspanFailed);  // it has its group
     if (launch.session == launch.rights.pid) setsid();
     find_folder_and_program(launch);

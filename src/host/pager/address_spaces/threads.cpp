@@ -59,7 +59,7 @@ void tell(int pidfd, const std::string& text) {
     sigset_t all;
     sigfillset(&all);
     pthread_sigmask(SIG_BLOCK, &all, nullptr);
-    os::tell(process.get(), text, os::IfFull::Wait);
+    os::tell_apart(process.get(), text, os::IfFull::Wait);
     --writers;
   });
   const std::future<void> written = task->get_future();

@@ -5,12 +5,14 @@
 
 #include <cstring>
 
+#include "abi/spread_marks.h"
 #include "shim/files/ftok.h"
 #include "shim/ipc/exchange.h"
 #include "shim/proc/absence.h"
 #include "shim/proc/held_copies.h"
 #include "shim/runtime/descriptors.h"
 #include "shim/runtime/kernel.h"
+#include "shim/runtime/numbered_path.h"
 #include "shim/runtime/own_area.h"
 #include "shim/signals/signals_blocked.h"
 
@@ -138,6 +140,21 @@ dev_t cluster_device(const FileName& name, dev_t device) {
   return place_of(name, file).number;  // it has gone since
 }
 
+// Of the real file, if this is a spread worker's forwarded one.
+std::optional<spread::FileIdentity> identity_behind(const FileName& name, uint64_t inode) {
+  if (inode - spread::kFirstForwardedInode >= spread::kMostFiles) return std::nullopt;
+  const SignalsBlocked blocked;
+  const DescriptorsBorrowed borrowed;
+  const bool has_path = name.path != nullptr && *name.path != '\0';
+  const long file = has_path ? marked(SYS_openat, name.folder, name.path, O_PATH | O_CLOEXEC) : name.folder;
+  if (failed(file)) return std::nullopt;
+  spread::FileIdentity real;
+  const long size = marked(SYS_getxattr, NumberedPath("/proc/thread-self/fd/", file).text,
+                           spread::kIdentityAttribute, &real, sizeof real);
+  if (has_path) raw(SYS_close, file);
+  return size == sizeof real ? std::optional(real) : std::nullopt;
+}
+
 }  // namespace
 
 bool user_has_doubts() {
@@ -146,7 +163,9 @@ bool user_has_doubts() {
 }
 
 void correct(const FileName& name, struct stat& file) {
-  file.st_dev = cluster_device(name, file.st_dev);
+  const std::optional<spread::FileIdentity> real = identity_behind(name, file.st_ino);
+  file.st_dev = real ? real->device : cluster_device(name, file.st_dev);
+  if (real) file.st_ino = real->inode;
   if (const auto inode = S_ISREG(file.st_mode) ? inode_of_copy(name.folder, name.path) : std::nullopt) {
     file.st_ino = *inode;
     file.st_size = file.st_blocks = 0;  // as in /proc
@@ -154,7 +173,9 @@ void correct(const FileName& name, struct stat& file) {
 }
 
 void correct(const FileName& name, struct statx& file) {
-  const dev_t number = cluster_device(name, device_of(file));
+  const std::optional<spread::FileIdentity> real = identity_behind(name, file.stx_ino);
+  const dev_t number = real ? real->device : cluster_device(name, device_of(file));
+  if (real) file.stx_ino = real->inode;
   file.stx_dev_major = major_of(number);
   file.stx_dev_minor = minor_of(number);
   if (const auto inode = S_ISREG(file.stx_mode) ? inode_of_copy(name.folder, name.path) : std::nullopt) {

@@ -47,6 +47,10 @@ Route route_of(pid_t pid, int signal) {
   const bool is_here_too = pid < 0 ? marked(SYS_kill, pid, 0) != -ESRCH
                                    : marked(SYS_tgkill, pid, pid, 0) != -ESRCH && has_own_task(pid);
   if (!is_here_too) return Route::Elsewhere;
+  if (pid < 0 &&
+      marked(SYS_access, NumberedPath(spread::kGuestMarksPath, -pid, spread::kGroupMark).text, F_OK) == 0)
+    return -pid == marked(SYS_getpgid, 0) ? Route::Here
+                                          : Route::Elsewhere;  // send_signal has asked for its own
   if (is_guest(pid < 0 ? -pid : pid)) return Route::Here;
   if (signal == 0 || ask_to_kill(pid, 0) == -ESRCH) return Route::Here;
   warn(
@@ -69,13 +73,17 @@ long doubt_absence(long result) {
   return result;
 }
 
+void flush_stand_ins(pid_t pid, int signal) {
+  if (signal != 0 && pid != raw(SYS_getpid) && may_have_spread())
+    ask_to_kill(pid, signal, spread::kFlushStandIns);
+}
+
 // On Linux a thread that has been sent a signal that ends or stops it is no waiter.
 long kill_here(pid_t pid, int signal) {
   if (signal == SIGKILL && pid > 0 && may_have_spread() && ask_to_kill(pid, signal, spread::kWorkerOnly) == 0)
     return 0;
   const long result = marked(SYS_kill, pid, signal);
-  if (result == 0 && signal != 0 && pid != raw(SYS_getpid) && may_have_spread())
-    ask_to_kill(pid, signal, spread::kFlushStandIns);
+  if (result == 0) flush_stand_ins(pid, signal);
   if (result == 0 && programs::usually_halts(signal)) tell_agent({.op = Op::Signalled, .id = pid});
   return result;
 }
@@ -192,7 +200,11 @@ pid_t pid_named(std::string_view name) {
 long queue_signal(pid_t pid, int signal, const siginfo_t* info) {
   const Route route = pid > 0 ? route_of(pid, signal) : Route::Here;
   if (route == Route::Refused) return -EPERM;
-  if (route == Route::Here) return doubt_absence(marked(SYS_rt_sigqueueinfo, pid, signal, info));
+  if (route == Route::Here) {
+    const long result = marked(SYS_rt_sigqueueinfo, pid, signal, info);
+    if (result == 0) flush_stand_ins(pid, signal);
+    return doubt_absence(result);
+  }
   siginfo_t copy;
   if (!OwnMemory().read(reinterpret_cast<uintptr_t>(info), &copy, sizeof(copy))) return -EFAULT;
   if (copy.si_code != SI_QUEUE) return -EPERM;

@@ -1,0 +1,115 @@
+"""Signals, data, calls and ends keep one order between a worker and its origin, on a network with delay."""
+
+import pytest
+from jobs import SpreadCluster, agree
+from weather import Weather
+
+JOBS = {
+    "signals_come_before_the_end_of_input": """
+        pthread_sigmask(SIG_BLOCK, [SIGRTMIN + 1, SIGRTMIN + 2])
+        out, into = os.pipe()
+        pid = start_ready("ready(); read_all(0); say(len(sigpending() - {SIGRTMIN}))", lambda: os.dup2(out, 0))
+        handle = os.pidfd_open(pid)  # its signals go straight to the kernel, as an outsider's do
+        for number in [SIGRTMIN + 1] * 20 + [SIGRTMIN + 2]: pidfd_send_signal(handle, number)
+        os.close(into); wait(pid)
+    """,
+    "a_worker_starts_with_the_signals_that_it_was_sent": """
+        wait(start(""))
+        os.makedirs("other", exist_ok=True); os.system("ln -sf /bin/grep other/worker")
+        def prepare():
+            pthread_sigmask(SIG_BLOCK, range(SIGRTMIN, SIGRTMAX))
+            for number in range(SIGRTMIN, SIGRTMAX): os.kill(os.getpid(), number)
+            os.execv("other/worker", ["grep", "ShdPnd", "/proc/self/status"])
+        wait(start("", prepare))
+    """,
+    "a_worker_with_a_log_is_stopped_as_it_starts": """
+        wait(start(""))
+        os.makedirs("other", exist_ok=True); os.system("ln -sf /bin/sleep other/worker")
+        os.dup2(os.open("log", os.O_WRONLY | os.O_CREAT), 9)
+        for step in range(20):
+            pid = os.posix_spawn("other/worker", ["sleep", "600"], os.environ)
+            time.sleep(step / 500)
+            os.kill(pid, SIGSTOP); say(wait(pid, os.WUNTRACED)); os.kill(pid, SIGKILL); say(wait(pid))
+    """,
+    "a_signal_is_there_when_sigqueue_returns": """
+        pthread_sigmask(SIG_BLOCK, [SIGRTMIN + 1, SIGRTMIN + 2])
+        pid = start_ready("ready()\\nwhile not os.path.exists('go'): pass\\nsay(SIGRTMIN + 2 in sigpending())")
+        for number in [SIGRTMIN + 1] * 20 + [SIGRTMIN + 2]: libc.sigqueue(pid, number, 0)
+        os.mkdir("go"); wait(pid); os.rmdir("go")
+    """,
+    "a_signal_by_name_spares_the_children": """
+        name = f"named {time.time()}"
+        pthread_sigmask(SIG_BLOCK, [SIGUSR1, SIGUSR2])
+        pid = start_ready(f'''# {name}
+        if not (child := os.fork()): sigwait([SIGUSR2]); say(SIGUSR1 in sigpending()); os._exit(0)
+        ready(); sigwait([SIGUSR2]); os.kill(child, SIGUSR2); wait(child)''')
+        for each in sorted(map(int, filter(str.isdigit, os.listdir("/proc"))), reverse=True):
+            try: is_helper = "witness" in open(f"/proc/{each}/comm").read() and name in open(f"/proc/{each}/cmdline").read()
+            except OSError: continue
+            if is_helper or each == pid: os.kill(each, SIGUSR1)
+        os.kill(pid, SIGUSR2); wait(pid)
+    """,
+    "a_signal_for_a_workers_group_reaches_every_member": """
+        for is_member in (True, False) * 3:
+            leader = start_ready("ready(); pause()", os.setpgrp)
+            def join(): os.setpgid(0, leader)
+            others = [start_ready("ready(); pause()", join) for _ in range(2 * is_member + 1)]
+            say(wait(start(f"os.killpg({leader}, SIGTERM)", join if is_member else os.setpgrp)), wait(leader))
+            for pid in others: os.kill(pid, SIGRTMAX); say(wait(pid))
+    """,
+    "a_groups_signal_meets_the_workers_end": """
+        pthread_sigmask(SIG_BLOCK, [SIGUSR1, SIGUSR2])
+        for step in range(40):
+            out, into = pipe()
+            pid = start_ready(f'''
+        if os.fork(): ready(); pause()
+        sigwait([SIGUSR2]); os.write({into}, b"%d" % (SIGUSR1 in sigpending()))''', os.setpgrp)
+            os.close(into); os.kill(pid, SIGTERM); time.sleep(step / 20000)
+            os.killpg(pid, SIGUSR1); wait(pid); os.killpg(pid, SIGUSR2)
+            say(read_all(out)); os.close(out)
+    """,
+    "a_group_outlasts_the_worker_that_made_it": """
+        out, into = pipe()
+        wait(pid := start("os.setpgrp(); os.fork() or time.sleep(20)"))
+        os.close(into)
+        say(libc.killpg(pid, SIGKILL), read_all(out))
+    """,
+    "what_a_worker_leaves_behind_stops_with_its_group": """
+        wait(pid := start('''
+        if os.fork(): os._exit(0)
+        alarm(100)
+        while not os.path.exists("go"): time.sleep(.001)
+        os.rmdir("go")''', os.setpgrp))
+        os.killpg(pid, SIGSTOP); os.mkdir("go"); time.sleep(.2)
+        say(libc.rmdir(b"go"), libc.killpg(pid, SIGKILL))
+    """,
+    "what_a_worker_leaves_behind_signals_its_group": """
+        os.setpgrp(); pthread_sigmask(SIG_BLOCK, [SIGUSR1])
+        gate = libc.semget(0, 1, 0o600); out, into = pipe()
+        wait(start(f"if not os.fork(): semop({gate}, -1); os.kill(0, SIGUSR1); say(SIGUSR1 in sigpending())"))
+        os.close(into); semop(gate, 1); read_all(out)
+        say(SIGUSR1 in sigpending(), libc.semctl(gate, 0, 0))
+    """,
+    "a_worker_asks_for_a_signal_at_its_parents_death": """
+        out, into = pipe()
+        if not os.fork():
+            pthread_sigmask(SIG_BLOCK, [SIGUSR1, SIGUSR2])
+            start_ready('''
+        number = ctypes.c_int()
+        say(libc.prctl(2, ctypes.byref(number)), number.value, libc.prctl(1, 99), libc.prctl(1, SIGUSR2))
+        ready(); say(sigwait([SIGUSR1, SIGUSR2]))''', lambda: libc.prctl(1, SIGUSR1))
+            os._exit(0)
+        os.close(into); read_all(out)
+    """,
+}
+
+
+@pytest.fixture(scope="module")
+def delayed():
+    with SpreadCluster(nodes=4) as made, Weather(made, "--delay-ms=1"):
+        yield made
+
+
+@pytest.mark.parametrize("job", JOBS)
+def test_the_order_is_the_kernels(delayed, folder, job):
+    agree(delayed, folder, JOBS[job])
