@@ -692,3 +692,5 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [An early load passed a sibling's membarrier](bugs/visit-passes-membarrier.md)
 - [Direct reads defeat a snapshot](bugs/direct-reads-defeat-snapshot.md)
 - [A snapshot lost a message on its way into a segment](bugs/save-splits-msgrcv.md)
+- [A spread worker's signals, input and end each went their own way](bugs/spread-lost-its-order.md)
+- [A spread worker was not quite the process that had been started](bugs/spread-was-another-process.md)
