@@ -145,6 +145,27 @@ def test_an_alarmed_call_leaves_what_is_posted_later_while_its_agent_is_stalled(
 
 
 @on_a_cluster
+@pytest.mark.parametrize("kind", ["message", "value"])
+@pytest.mark.parametrize("how, fault", [("exit", "cut"), ("exec", "cut"), ("kill", "cut"), ("kill", "pause")])
+def test_a_sleeper_that_died_in_a_fault_leaves_what_is_posted_later(world, kind, how, fault):
+    take, give, left = taking(world, kind)
+    world.victim(f"in_thread(lambda: {take})")
+    world.settle(world.victim)
+    world.machines.drill(fault, VICTIM)
+    try:
+        if how == "kill":
+            world.victim.signal(signal.SIGKILL)
+        else:
+            world.victim.begin("libc.exit(0)" if how == "exit" else "os.execv('/bin/true', ['true'])")
+        time.sleep(0.5)
+        assert world.observer(give) == 0
+    finally:
+        world.machines.drill(*(["heal"] if fault == "cut" else ["resume", VICTIM]))
+    assert world.victim.result() == "ended"
+    assert world.observer(left) == 0
+
+
+@on_a_cluster
 def test_a_signal_ends_a_sleep_though_a_sibling_runs_its_handler(world):
     take, _, _ = taking(world, "value")
     world.victim(f"libc.signal({int(signal.SIGALRM)}, libc.getpid)")

@@ -93,6 +93,9 @@ void Dispatcher::return_call_files() {
 }
 
 void Dispatcher::sweep(size_t count) {
+  const Time now = clock_.now();
+  call_file_.catch_up();
+  swept_at_ = now;
   return_call_files();
   give_up_sleep_checks();
   review_parked();

@@ -145,6 +145,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   uint64_t last_serial_ = 0;
   std::function<bool()> freeze_probe_;
   Time frozen_until_;
+  Time swept_at_;  // every earlier interrupt has been read
   UsersCallStats stats_;
   WaitObserver* waits_ = nullptr;
   std::shared_ptr<Dispatcher*> self_ =

@@ -50,11 +50,13 @@ void WaitingRoom::update(const Origin& from, const Update& update, const StepCon
   }
 }
 
-// Nobody can post during a failover, so the sleeper gets that time again.
+// Nobody can post during a failover, so the sleeper gets that time again. With no suspect, the new epoch is
+// from a planned move, or from a failover that ended a lease ago.
 void WaitingRoom::time_out(Ticket ticket, const StepContext& context) {
   constexpr Duration kFailover = 1s;
   Sleeper& late = sleeper(ticket);
-  if (const Epoch epoch = context.step.moment.epoch; std::exchange(late.sleep_epoch, epoch) != epoch)
+  const Epoch epoch = context.step.moment.epoch;
+  if (std::exchange(late.sleep_epoch, epoch) != epoch && !context.suspects.empty())
     return context.tell(
         late.call.from, late.call.id,
         Asleep{late.sleep, std::min(*std::get<Operate>(late.call.request).timeout, kFailover)});

@@ -98,6 +98,18 @@ TEST_F(LateAnswers, ATimeOutStartsAgainIfItsCallWasPassedOver) {
   EXPECT_EQ(taker.value(), 0);
 }
 
+TEST_F(LateAnswers, OnlyAFailoverLengthensATimeOut) {
+  for (const bool fails_over : {false, true}) {
+    const Thread& taker = timed_take();
+    if (fails_over) c.set_standing(2, Standing::Suspected);
+    c.move_heads();
+    pass(100ms);
+    EXPECT_EQ(taker.result.has_value(), !fails_over);
+    pass(100ms);
+    EXPECT_EQ(taker.value(), -EAGAIN);
+  }
+}
+
 TEST_F(LateAnswers, AWakerWaitsForASleeperThatWasShownAsleep) {
   const Thread &taker = semop(1, -1), &receiver = receive(1);
   ASSERT_TRUE(shows_asleep(taker) && shows_asleep(receiver));

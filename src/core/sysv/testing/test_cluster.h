@@ -137,6 +137,8 @@ class TestCluster {
     }
   }
 
+  void move_heads() { ++head_moves_; }
+
   void lose(ShardId shard) {
     tables_.at(shard).reset();
     for (Node& node : nodes_) {
@@ -209,6 +211,7 @@ class TestCluster {
     Recorder original;
     original.wall = time_;
     original.map_version = 7;
+    original.moment.epoch = head_moves_;
     original.keeper = std::ranges::find(nodes_, false, &Node::expelled)->origin;
     if (check_snapshots) {
       Recorder repeated = original;
@@ -228,6 +231,7 @@ class TestCluster {
   }
 
   WallTime time_;
+  Epoch head_moves_ = 0;
   std::deque<Node> nodes_;
   std::deque<Thread> threads_;
   std::vector<Birth> births_;
