@@ -52,8 +52,8 @@ BUGS = {
     ),
     "convoy-loses-its-leader": Bug("line_up(*next, wait.blocked_at);", ""),
     "no-fence": Bug(
-        "now < contact.leased_at + lease + lease_margin(lease)",
-        "now < contact.leased_at + lease * 2 / 3",
+        "< contact.leased_at + lease + lease_margin(lease)",
+        "< contact.leased_at + lease * 2 / 3",
     ),
     "no-claim": Bug(
         "deliveries_.push_back(delivery);",

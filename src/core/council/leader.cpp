@@ -243,7 +243,7 @@ void Leader::grant_leases() {
     const bool being_expelled = change != proposed_.members.end() &&
                                 (!change->second || change->second->incarnation != member->incarnation);
     const bool granted =
-        member->incarnation == renewal.grant.incarnation && !being_expelled && membership_.in_favour(contact);
+        member->incarnation == renewal.grant.incarnation && !being_expelled && membership_.may_renew(contact);
     if (granted) contact.leased_at = std::max(contact.leased_at, renewal.arrived);
     if (granted && renewal.lease_relay) {
       auto& grants = by_lease_relay[*renewal.lease_relay];

@@ -19,7 +19,7 @@ using Sequence = uint64_t;
 
 // Shards hear of an expulsion one by one. So that nobody sees a dead node's undo on one shard and then its
 // last call arrive on another, commands and deliveries carry a horizon: the newest map version whose
-// expulsions their sender may have seen. A head takes no command until its own map has reached that.
+// suspicions or expulsions their sender may have seen. A head takes no command until its own map has that.
 struct Command {
   Sequence sequence = 0;      // 0 if this only carries the acknowledgement
   Sequence acknowledged = 0;  // the origin has every notice up to here

@@ -172,12 +172,12 @@ void Router::on_receipt(Receipt receipt) {
 }
 
 void Router::on_map(const MapChange& change) {
-  // From now on this node shows an expelled one's processes as dead, so no head may find them alive.
+  // From now on this node's programs may hear that a suspect's are dead, so no head may find them alive.
   for (const NodeId id : change.members) {
     const Member* member = map_.find(id);
     const Incarnation present = member != nullptr ? member->incarnation : 0;
     if (const Incarnation former = std::exchange(incarnations_[id], present);
-        former != 0 && former != present)
+        former != 0 && (former != present || member->suspected))
       horizon_ = std::max(horizon_, map_.version);
   }
   if (sessions_.empty()) return;

@@ -119,8 +119,9 @@ struct Update {
   Verb verb = Verb::Interrupt;
   int32_t error = 0;
   OfferId offer;  // claimed or declined; for a TimeOut, its number is the sleep
+  std::optional<Duration> dead_for;  // of a killed claimant, which keeps only what came before its death
 
-  KS_FIELDS(kind, object, call, verb, error, offer)
+  KS_FIELDS(kind, object, call, verb, error, offer, dead_for)
 };
 
 // Answered with Done.

@@ -9,9 +9,8 @@ namespace {
 // A copy names its thread by id. So a killed thread is kept until that copy has surely found it.
 constexpr Duration kLongestCopy = 10s;
 
-// A post that came before a death must still serve the dead sleeper, and its offer may lag behind that death.
-// One that lags by more has met a fault, and may as well be for a later post. Leaving it loses nothing.
-constexpr Duration kLongestLag = 250ms;
+// After a longer time the agent has stalled, and an interrupt may have lain unread since then.
+constexpr Duration kLongestSweepGap = 300ms;
 
 // The usual signals come from a kill, which waits for the call and must not take back an earlier post.
 bool may_die_of_timer(pid_t host_tid) {
@@ -37,7 +36,7 @@ void Dispatcher::on_interrupt(pid_t host_tid) {
 }
 
 void Dispatcher::note_interrupt(Thread& thread) {
-  if (!std::exchange(thread.call->woken, true)) thread.call->woken_after = swept_at_;
+  if (!std::exchange(thread.call->woken, true)) thread.call->woken_at = std::min(clock_.now(), swept_at_ + kLongestSweepGap);
   thread.call->excused = is_node_frozen() || clock_.now() < frozen_until_;
   woken_.push_back(thread.host_tid);
 }
@@ -133,7 +132,17 @@ bool Dispatcher::can_claim(sysv::CallId call) {
   return found != calls_.end() && found->second->call->ioctl && !must_yield_to_signal(*found->second);
 }
 
-// An offer may be younger than a death, or than a signal whose handler may jump past the result. A
+// An ioctl gets one interrupt, so that dates a death only if nothing else has woken the thread.
+std::optional<Duration> Dispatcher::dead_for(sysv::CallId id) {
+  const Thread& thread = *calls_.at(id);
+  const Thread::Call& call = *thread.call;
+  if (!call.woken || call.interrupted.value_or(Disturbance::Death) != Disturbance::Death ||
+      find_disturbance(thread.host_tid) != Disturbance::Death)
+    return std::nullopt;
+  return clock_.now() - call.woken_at;
+}
+
+// An offer may be younger than a fatal alarm, or than a signal whose handler may jump past the result. A
 // call yields to handlers only once, or a stream of signals could keep it from ever taking anything.
 bool Dispatcher::must_yield_to_signal(Thread& thread) {
   Thread::Call& call = *thread.call;
@@ -141,10 +150,8 @@ bool Dispatcher::must_yield_to_signal(Thread& thread) {
   call_file_.catch_up();
   if (call.woken && !call.yields_to_signal) {
     const Disturbance why = disturbance_of(thread);
-    call.yields_to_signal =
-        why == Disturbance::Death
-            ? clock_.now() > call.woken_after + kLongestLag || may_die_of_timer(thread.host_tid)
-            : why == Disturbance::Handler && !call.handled;
+    call.yields_to_signal = (why == Disturbance::Death && may_die_of_timer(thread.host_tid)) ||
+                            (why == Disturbance::Handler && !call.handled);
   }
   return call.yields_to_signal;
 }

@@ -31,7 +31,7 @@ struct Thread {
     bool inert = true;                           // nobody else could tell if it were dropped
     bool maps_ids = false;                       // its result is a status, for another user namespace
     bool woken = false;                          // the ioctl has had its one interrupt
-    Time woken_after;                            // it had none at that time
+    Time woken_at;
     bool excused = false;                        // the node's own freeze may have sent that
     bool is_catching_up = false;                 // with its home, before it is parked
     bool yields_to_signal = false;               // it has refused an offer for that reason

@@ -60,6 +60,10 @@ bool Membership::in_favour(const Contact& contact) const {
   return !contact.gone() && context_.now() >= contact.shunned_until;
 }
 
+bool Membership::may_renew(const Contact& contact) const {
+  return in_favour(contact) && (contact.has_map(overdue_map_) || contact.suspected_in == overdue_map_);
+}
+
 void Membership::decide(Delta& delta) {
   const ClusterMap& map = ledger_.map();
   hold_expulsions_if_most_are_silent();
@@ -69,6 +73,7 @@ void Membership::decide(Delta& delta) {
   const bool door_is_open = roster_.contacts().size() <= kCrowd || context_.now() >= door_opens_at_;
   if (door_is_open)
     door_opens_at_ = context_.now() + retry_interval(roster_.contacts().size(), map.settings.lease) / 2;
+  overdue_map_ = 0;
   auto member = map.members.begin();  // every member has a contact, in the same order
   for (auto& [node, contact] : roster_.contacts()) {
     if (member == map.members.end() || member->first != node) {
@@ -210,17 +215,22 @@ std::optional<Member> Membership::review(NodeId node, Member member, Contact& co
                          (contact.hello->renew != kNoIncarnation || contact.hello->version == 0));
   const bool suspected = contact.silent || !in_favour(contact) || (member.suspected && unaware);
   if (suspected && !member.suspected) {
+    contact.suspected_in = delta.version;
+    contact.suspected_at = context_.now();
     spdlog::warn("council: {} is suspected: {}", member.name,
                  contact.replaced    ? describe(Expulsion::Replaced)
                  : contact.forgotten ? describe(Expulsion::Forgotten)
                  : contact.silent    ? contact.doubt
                                      : describe(Expulsion::Unreachable));
   } else if (!suspected && member.suspected) {
+    contact.suspected_in = 0;
     spdlog::info("council: {} answers again", member.name);
   }
   member.suspected = suspected;
 
   if (member.incarnation != kNoIncarnation) {
+    if (suspected && context_.now() - contact.suspected_at > ledger_.map().settings.lease / 2)
+      overdue_map_ = std::max(overdue_map_, contact.suspected_in);
     member.expulsion = grounds(member, contact);
     if (member.expulsion == Expulsion::None) return member;
     KS_PROBE("council: node expelled");
@@ -244,11 +254,25 @@ std::optional<Member> Membership::review(NodeId node, Member member, Contact& co
   return member;
 }
 
+bool Membership::may_run(const Contact& contact) const {
+  const Duration lease = ledger_.map().settings.lease;
+  return context_.now() < contact.leased_at + lease + lease_margin(lease);
+}
+
+bool Membership::all_that_run_have(MapVersion version) const {
+  return std::ranges::all_of(ledger_.map().members, [&](const auto& entry) {
+    const Contact& contact = *roster_.find(entry.first);
+    return entry.second.incarnation == kNoIncarnation || contact.has_map(version) || !may_run(contact);
+  });
+}
+
+// An expulsion shows the node's processes dead, and a pipe can take that news to any program. So every node
+// that runs programs must first know of the suspicion. Its calls then carry that to their homes, where they
+// wait for the undo.
 Expulsion Membership::grounds(const Member& member, const Contact& contact) const {
   if (contact.hello && contact.hello->ended == member.incarnation) return Expulsion::ProgramsGone;
   const Time now = context_.now();
-  const Duration lease = ledger_.map().settings.lease;
-  if (now < contact.leased_at + lease + lease_margin(lease)) return Expulsion::None;
+  if (!member.suspected || may_run(contact) || !all_that_run_have(contact.suspected_in)) return Expulsion::None;
   if (contact.replaced) return Expulsion::Replaced;
   if (contact.forgotten) return Expulsion::Forgotten;
   if (now < contact.shunned_until) return Expulsion::Unreachable;

@@ -25,6 +25,8 @@ class Membership {
 
   // Whether the contact's lease may be renewed, as far as the leader's own plans for it go.
   bool in_favour(const Contact& contact) const;
+  // The same, unless its old map holds up another node's expulsion.
+  bool may_renew(const Contact& contact) const;
 
   // Adds the changes that are due to `delta`, which the caller must then propose.
   void decide(Delta& delta);
@@ -50,6 +52,8 @@ class Membership {
   void consider_applicant(NodeId node, Contact& contact, Delta& delta);
   std::optional<Member> review(NodeId node, Member member, Contact& contact, Delta& delta);
   Expulsion grounds(const Member& member, const Contact& contact) const;
+  bool may_run(const Contact& contact) const;
+  bool all_that_run_have(MapVersion version) const;
   void admit(Member& member, Contact& contact, Delta& delta);
   size_t count_shards(NodeId node) const;
 
@@ -64,6 +68,7 @@ class Membership {
   std::optional<std::string> leaving_domain_;  // of those whose turn it is, if they share one
   Time next_stop_at_ = context_.now() + kPauseBetweenStops;
   Time no_expulsion_until_ = kLongAgo;
+  MapVersion overdue_map_ = 0;  // the newest that has suspected a node for half a lease
   Time hold_ends_at_ = kNever;
   Time door_opens_at_ = kLongAgo;
   PidRanges pid_ranges_;

@@ -23,6 +23,8 @@ struct Contact {
   const char* doubt = "";  // why, for the log
   Time probe_at = kLongAgo;
   bool silent = false;
+  MapVersion suspected_in = 0;  // unless 0, every map from this one on suspects it
+  Time suspected_at;
 
   Time served_at = kLongAgo;  // when a Hello of its was last taken up
   Time leased_at;             // no lease that it holds started later
@@ -33,6 +35,7 @@ struct Contact {
 
   // Its memory counts as lost.
   bool gone() const { return replaced || forgotten; }
+  bool has_map(MapVersion version) const { return hello && hello->version >= version; }
   bool responsive() const { return hello && !silent && !gone(); }
 };
 

@@ -90,6 +90,7 @@ void TestAgent::on_admitted(const Origin& origin, PidRange pids, Time deadline) 
 }
 
 void TestAgent::on_lease_extended(Time deadline) {
+  lease_ends = deadline;
   cluster_.leases_.at({map().cluster, incarnation}).until = deadline - clock_offset_;
   cluster_.check_lease(cluster_.newest_.at(map().cluster), incarnation);
 }

@@ -54,6 +54,7 @@ class TestAgent final : public Clock, public Network, public Storage, public Lis
   const NodeId id;
   std::unique_ptr<Participant> participant;
   Incarnation incarnation = kNoIncarnation;  // while its programs exist
+  Time lease_ends;
   Time wake_at = kNever;
   int expulsions = 0;
   std::string refusal;

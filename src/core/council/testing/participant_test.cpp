@@ -125,6 +125,19 @@ size_t count_admitted(const ClusterMap& map) {
                                [](const auto& each) { return each.second.incarnation != kNoIncarnation; });
 }
 
+TEST_P(Council, NoNodeRunsProgramsUnawareOfASuspectThatIsExpelled) {
+  TestCluster& cluster = boot();
+  const NodeId victim = cluster.agent(4).id;
+  cluster.deaf_to_maps = 3;
+  cluster.crash(4);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.agent(0).map().find(victim)->incarnation == kNoIncarnation; }, 6s));
+  ASSERT_FALSE(cluster.agent(3).map().find(victim)->suspected);
+  EXPECT_LT(cluster.agent(3).lease_ends, cluster.agent(3).now());
+  cluster.deaf_to_maps.reset();
+  ASSERT_TRUE(cluster.settles());
+  EXPECT_EQ(cluster.expulsions(), 0);
+}
+
 TEST_P(Council, MostNodesAreExpelledInTheEndIfTheyStayAway) {
   TestCluster& cluster = boot({.nodes = 8});
   for (int machine = 3; machine < 8; ++machine) cluster.crash(machine);

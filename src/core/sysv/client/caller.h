@@ -38,6 +38,9 @@ class Waiter {
   // The same for a result that takes nothing, and so need not give way to a signal's handler.
   virtual bool is_running(CallId call) { return can_claim(call); }
 
+  // After can_claim: how long ago a thread that is still held in its call was killed.
+  virtual std::optional<Duration> dead_for(CallId /*call*/) { return std::nullopt; }
+
   // The call has gone to sleep, and its time-out ends then.
   virtual void on_deadline(CallId /*call*/, Time /*deadline*/) {}
 };

@@ -220,11 +220,13 @@ std::optional<Ticket> MessageQueue::first_receiver(int64_t type, const StepConte
     if (line == 0 && (reaches_.empty() || reaches_.rbegin()->first < type)) break;
     for (auto at = receivers_.lower_bound({line, 0}); at != receivers_.end() && at->first == line; ++at) {
       if (first && *first < at->second) break;
-      const Sleeper& waiting = sleeper(at->second);
-      if (!available(waiting, context)) {
-        KS_PROBE("sysv: a message passes a receiver over");
-      } else if (matches(receive_of(waiting.call), type)) {
+      Sleeper& waiting = sleeper(at->second);
+      if (!matches(receive_of(waiting.call), type)) continue;
+      if (available(waiting, context)) {
         first = at->second;
+      } else {
+        KS_PROBE("sysv: a message passes a receiver over");
+        waiting.note_turn(context.step.moment);
       }
     }
   }

@@ -25,6 +25,8 @@ void WaitingRoom::update(const Origin& from, const Update& update, const StepCon
         KS_PROBE("sysv: a claim comes too late");
         return;
       }
+      if (update.dead_for && !was_served_alive(asked, *update.dead_for, context.step.moment))
+        return withdraw(ticket, context);
       asked.stage = Stage::Claimed;
       return on_claim(ticket, context);
     case Update::Verb::Decline:
@@ -35,9 +37,7 @@ void WaitingRoom::update(const Origin& from, const Update& update, const StepCon
       return on_lapse(context);
     case Update::Verb::Withdraw:
       KS_PROBE("sysv: a dead or stopped sleeper is withdrawn");
-      asked.call.interrupted = is_blocked_in_semop(asked, context) ? EINTR : kNeverSlept;
-      if (set_back(asked, Stage::Gone)) return on_lapse(context);
-      return sleep_or_end(ticket, context);
+      return withdraw(ticket, context);
     case Update::Verb::Alive:
       asked.alive_at = context.step.moment;
       return;
@@ -48,6 +48,18 @@ void WaitingRoom::update(const Origin& from, const Update& update, const StepCon
     case Update::Verb::Stored:
       return;
   }
+}
+
+// The claim's trip makes the death seem later, so a sleeper keeps what was surely its own. Another head's
+// clock tells nothing, and then leaving the offer is what loses no message.
+bool WaitingRoom::was_served_alive(const Sleeper& sleeper, Duration dead_for, const Moment& now) {
+  return sleeper.served_at && sleeper.served_at->epoch == now.epoch && sleeper.served_at->time <= now.time - dead_for;
+}
+
+void WaitingRoom::withdraw(Ticket ticket, const StepContext& context) {
+  Sleeper& gone = sleeper(ticket);
+  gone.call.interrupted = is_blocked_in_semop(gone, context) ? EINTR : kNeverSlept;
+  set_back(gone, Stage::Gone) ? on_lapse(context) : sleep_or_end(ticket, context);
 }
 
 // Nobody can post during a failover, so the sleeper gets that time again. With no suspect, the new epoch is
@@ -211,7 +223,7 @@ Ticket WaitingRoom::add_sleeper(Call call, const StepContext& context) {
 void WaitingRoom::make_offer(Sleeper& sleeper, Firmness firmness, const StepContext& context, Bytes message) {
   const bool firm = firmness == Firmness::Firm;
   sleeper.stage = Stage::Offered;
-  sleeper.sleep = 0;
+  sleeper.note_turn(context.step.moment);
   sleeper.offer = {
       {context.step.map_version, next_ticket()}, firm, sleeper.counted, firmness == Firmness::Assured};
   Offer sent = sleeper.offer;

@@ -56,9 +56,14 @@ class WaitingRoom {
     Epoch sleep_epoch = 0;
     std::optional<Moment> alive_at;  // its node's latest word, if it came when the sleeper was next in line
     std::optional<Moment> probed_at;
+    std::optional<Moment> served_at;  // its first offer, or when it was first passed over
 
+    void note_turn(const Moment& now) {
+      sleep = 0;
+      served_at = served_at.value_or(now);
+    }
     bool has_offer() const { return stage == Stage::Offered || stage == Stage::Claimed; }
-    KS_FIELDS(call, since, stage, offer, message, counted, seen, sleep, sleep_epoch, alive_at, probed_at)
+    KS_FIELDS(call, since, stage, offer, message, counted, seen, sleep, sleep_epoch, alive_at, probed_at, served_at)
   };
 
   ~WaitingRoom() = default;
@@ -118,6 +123,8 @@ class WaitingRoom {
 
   static bool is_reachable(const Sleeper& sleeper, const StepContext& context);
   std::vector<Ticket> tickets_of(const Origin& origin) const;
+  static bool was_served_alive(const Sleeper& sleeper, Duration dead_for, const Moment& now);
+  void withdraw(Ticket ticket, const StepContext& context);
   void time_out(Ticket ticket, const StepContext& context);
   void take_firm_offers(const Origin& origin, const StepContext& context);
   void pause(const Origin& origin);
