@@ -102,8 +102,8 @@ BUGS = {
         "shard.epoch == epoch",
     ),
     "new-leader-forgets-leases": Bug(
-        ".silent = member.suspected,\n                       .leased_at = now,",
-        ".silent = member.suspected, .leased_at = kLongAgo,",
+        ".suspected_at = now,\n                       .leased_at = now,",
+        ".suspected_at = now, .leased_at = kLongAgo,",
     ),
     "guess-takes-others-data": Bug(
         "if (writer != node) pages", "if (writer != node && false) pages"

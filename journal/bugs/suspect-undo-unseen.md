@@ -1,0 +1,13 @@
+# A program that had heard of a holder's death still found its lock taken
+
+The promise check of 0.6.0 saw a harmless form, and the guarantee was narrowed to fit. A model tester then made it a wrong answer.
+
+**How it showed.** A set's head got no TCP, and so no maps, while UDP renewed its lease. The holder's machine crashed. `kill(pid, 0)` gave ESRCH on a third node, and GETVAL on the head's node afterwards showed no undo.
+
+**Cause.** A command carries the newest expulsion that its node knows of, and a head waits for that map. That does nothing if the caller's own node lags and the news came through a pipe.
+
+**Fix.** Commands carry suspicions too. The leader expels a node only when every other node has reported the map that suspects it, or has no lease left. After half a lease it stops renewing those that lag. The tester's proposal, to refuse grants alone, leaves a gap: a lease from just before the suspicion outlasts the dead node's.
+
+**Test.** `Council.NoNodeRunsProgramsUnawareOfASuspectThatIsExpelled`.
+
+**Cost, and what is left.** A lagging node delays an expulsion by up to half a lease and the time of suspicion, and its programs freeze until it has the map. A second crash within that time delays the first expulsion until its own. A suspicion now ends loans of keys. A node that itself reports its programs gone, as when its warden is killed, is still expelled with no suspicion first.
