@@ -6,7 +6,7 @@ The promise check of 0.6.0 saw a harmless form, and the guarantee was narrowed t
 
 **Cause.** A command carries the newest expulsion that its node knows of, and a head waits for that map. That does nothing if the caller's own node lags and the news came through a pipe.
 
-**Fix.** Commands carry suspicions too. The leader expels a node only when every other node has reported the map that suspects it, or has no lease left. After half a lease it stops renewing those that lag. The tester's proposal, to refuse grants alone, leaves a gap: a lease from just before the suspicion outlasts the dead node's.
+**Fix.** Commands carry suspicions too. The leader expels a node only when every other node has reported the map that suspects it, or has no lease left. After half a lease it stops renewing those that lag. The tester's proposal, to refuse grants alone, leaves a gap: a lease from just before the suspicion outlasts the dead node's. The first try renewed the laggard again right after the expulsion. The unit test looked only at that instant, and the rerun of the case caught it.
 
 **Test.** `Council.NoNodeRunsProgramsUnawareOfASuspectThatIsExpelled`.
 

@@ -118,7 +118,7 @@ struct Update {
   CallId call = 0;
   Verb verb = Verb::Interrupt;
   int32_t error = 0;
-  OfferId offer;  // claimed or declined; for a TimeOut, its number is the sleep
+  OfferId offer;                     // claimed or declined; for a TimeOut, its number is the sleep
   std::optional<Duration> dead_for;  // of a killed claimant, which keeps only what came before its death
 
   KS_FIELDS(kind, object, call, verb, error, offer, dead_for)

@@ -36,7 +36,8 @@ void Dispatcher::on_interrupt(pid_t host_tid) {
 }
 
 void Dispatcher::note_interrupt(Thread& thread) {
-  if (!std::exchange(thread.call->woken, true)) thread.call->woken_at = std::min(clock_.now(), swept_at_ + kLongestSweepGap);
+  if (!std::exchange(thread.call->woken, true))
+    thread.call->woken_at = std::min(clock_.now(), swept_at_ + kLongestSweepGap);
   thread.call->excused = is_node_frozen() || clock_.now() < frozen_until_;
   woken_.push_back(thread.host_tid);
 }

@@ -25,12 +25,12 @@ struct Thread {
     std::optional<Ioctl> ioctl;  // that holds the thread; none while the call is parked
     size_t digest = 0;           // of the slot, as it was parked
     Time parked_at;
-    std::optional<Duration> processor_time;      // of the thread, at the first look since then
-    Time copying_since = kNever;                 // see Dispatcher::finish_large
-    bool handled = false;                        // as in Frame
-    bool inert = true;                           // nobody else could tell if it were dropped
-    bool maps_ids = false;                       // its result is a status, for another user namespace
-    bool woken = false;                          // the ioctl has had its one interrupt
+    std::optional<Duration> processor_time;  // of the thread, at the first look since then
+    Time copying_since = kNever;             // see Dispatcher::finish_large
+    bool handled = false;                    // as in Frame
+    bool inert = true;                       // nobody else could tell if it were dropped
+    bool maps_ids = false;                   // its result is a status, for another user namespace
+    bool woken = false;                      // the ioctl has had its one interrupt
     Time woken_at;
     bool excused = false;                        // the node's own freeze may have sent that
     bool is_catching_up = false;                 // with its home, before it is parked

@@ -61,7 +61,8 @@ bool Membership::in_favour(const Contact& contact) const {
 }
 
 bool Membership::may_renew(const Contact& contact) const {
-  return in_favour(contact) && (contact.has_map(overdue_map_) || contact.suspected_in == overdue_map_);
+  return in_favour(contact) && contact.has_map(needed_map_) &&
+         (contact.has_map(overdue_map_) || contact.suspected_in == overdue_map_);
 }
 
 void Membership::decide(Delta& delta) {
@@ -234,6 +235,7 @@ std::optional<Member> Membership::review(NodeId node, Member member, Contact& co
     member.expulsion = grounds(member, contact);
     if (member.expulsion == Expulsion::None) return member;
     KS_PROBE("council: node expelled");
+    needed_map_ = std::max(needed_map_, contact.suspected_in);
     spdlog::warn("council: {} (incarnation {}) is expelled: {}", member.name, member.incarnation,
                  describe(member.expulsion));
     member.incarnation = kNoIncarnation;
@@ -272,7 +274,8 @@ bool Membership::all_that_run_have(MapVersion version) const {
 Expulsion Membership::grounds(const Member& member, const Contact& contact) const {
   if (contact.hello && contact.hello->ended == member.incarnation) return Expulsion::ProgramsGone;
   const Time now = context_.now();
-  if (!member.suspected || may_run(contact) || !all_that_run_have(contact.suspected_in)) return Expulsion::None;
+  if (!member.suspected || may_run(contact) || !all_that_run_have(contact.suspected_in))
+    return Expulsion::None;
   if (contact.replaced) return Expulsion::Replaced;
   if (contact.forgotten) return Expulsion::Forgotten;
   if (now < contact.shunned_until) return Expulsion::Unreachable;

@@ -25,7 +25,7 @@ class Membership {
 
   // Whether the contact's lease may be renewed, as far as the leader's own plans for it go.
   bool in_favour(const Contact& contact) const;
-  // The same, unless its old map holds up another node's expulsion.
+  // The same, unless its old map hides an expulsion or holds one up.
   bool may_renew(const Contact& contact) const;
 
   // Adds the changes that are due to `delta`, which the caller must then propose.
@@ -68,7 +68,8 @@ class Membership {
   std::optional<std::string> leaving_domain_;  // of those whose turn it is, if they share one
   Time next_stop_at_ = context_.now() + kPauseBetweenStops;
   Time no_expulsion_until_ = kLongAgo;
-  MapVersion overdue_map_ = 0;  // the newest that has suspected a node for half a lease
+  MapVersion overdue_map_ = 0;                     // the newest that has suspected a node for half a lease
+  MapVersion needed_map_ = ledger_.map().version;  // it suspects every node that has been expelled since
   Time hold_ends_at_ = kNever;
   Time door_opens_at_ = kLongAgo;
   PidRanges pid_ranges_;

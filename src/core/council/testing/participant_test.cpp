@@ -130,9 +130,12 @@ TEST_P(Council, NoNodeRunsProgramsUnawareOfASuspectThatIsExpelled) {
   const NodeId victim = cluster.agent(4).id;
   cluster.deaf_to_maps = 3;
   cluster.crash(4);
-  ASSERT_TRUE(cluster.run_until([&] { return cluster.agent(0).map().find(victim)->incarnation == kNoIncarnation; }, 6s));
+  ASSERT_TRUE(cluster.run_until(
+      [&] { return cluster.agent(0).map().find(victim)->incarnation == kNoIncarnation; }, 6s));
   ASSERT_FALSE(cluster.agent(3).map().find(victim)->suspected);
-  EXPECT_LT(cluster.agent(3).lease_ends, cluster.agent(3).now());
+  const Time expelled_at = cluster.agent(3).now();
+  cluster.run(1s);
+  EXPECT_LT(cluster.agent(3).lease_ends, expelled_at);
   cluster.deaf_to_maps.reset();
   ASSERT_TRUE(cluster.settles());
   EXPECT_EQ(cluster.expulsions(), 0);

@@ -215,9 +215,10 @@ void Caller::submit(Pending& pending, ShardId shard, const Command& command) {
 
 void Caller::update(CallId call, const Pending& pending, Update::Verb verb, const Offer& offer) {
   const bool claims = verb == Update::Verb::Claim;
-  const std::optional<Duration> dead_for = claims && !offer.firm ? pending.waiter->dead_for(call) : std::nullopt;
-  Bytes command =
-      encode_command(Update{pending.kind, pending.object, call, verb, pending.interrupted, offer.id, dead_for});
+  const std::optional<Duration> dead_for =
+      claims && !offer.firm ? pending.waiter->dead_for(call) : std::nullopt;
+  Bytes command = encode_command(
+      Update{pending.kind, pending.object, call, verb, pending.interrupted, offer.id, dead_for});
   if (claims && offer.assured && !dead_for) return port_.deposit(*pending.shard, std::move(command));
   port_.submit(*pending.shard, std::move(command));
 }

@@ -53,7 +53,8 @@ void WaitingRoom::update(const Origin& from, const Update& update, const StepCon
 // The claim's trip makes the death seem later, so a sleeper keeps what was surely its own. Another head's
 // clock tells nothing, and then leaving the offer is what loses no message.
 bool WaitingRoom::was_served_alive(const Sleeper& sleeper, Duration dead_for, const Moment& now) {
-  return sleeper.served_at && sleeper.served_at->epoch == now.epoch && sleeper.served_at->time <= now.time - dead_for;
+  return sleeper.served_at && sleeper.served_at->epoch == now.epoch &&
+         sleeper.served_at->time <= now.time - dead_for;
 }
 
 void WaitingRoom::withdraw(Ticket ticket, const StepContext& context) {

@@ -63,7 +63,8 @@ class WaitingRoom {
       served_at = served_at.value_or(now);
     }
     bool has_offer() const { return stage == Stage::Offered || stage == Stage::Claimed; }
-    KS_FIELDS(call, since, stage, offer, message, counted, seen, sleep, sleep_epoch, alive_at, probed_at, served_at)
+    KS_FIELDS(call, since, stage, offer, message, counted, seen, sleep, sleep_epoch, alive_at, probed_at,
+              served_at)
   };
 
   ~WaitingRoom() = default;
