@@ -59,6 +59,9 @@ class Step {
   // has been certain since the origin's last notice or preview, and if a repeat does nothing.
   virtual void notify_assured(const Origin& to, Bytes notice) { notify(to, std::move(notice)); }
 
+  // Has the tail deliver now what the head has sent early, in case the head's path is blocked.
+  virtual void deliver_held(const Origin& /*to*/) {}
+
   // Whether the account's objects may take more memory. Ask before promising it: a charge cannot be refused.
   bool admits(Account account) const { return !rationing.bars(account); }
 

@@ -64,6 +64,10 @@ class Replica::Stepper final : public Step {
     hold(sessions_.at(to), std::move(notice));
   }
 
+  void deliver_held(const Origin& to) override {
+    if (Session* session = find(to)) announce(to, *session);
+  }
+
   void charge(Account account, int64_t bytes) override {
     add(replica_.usage_, account, bytes);
     if (replica_.budget_ != nullptr) replica_.budget_->charge(account, bytes);

@@ -11,6 +11,9 @@ namespace {
 
 constexpr uint64_t kSleepersShare = 4;  // one part in this many of the room
 
+// A lapse shifts every later receiver to another message, and so sends all their texts again.
+constexpr uint64_t kMostOfferedInLine = 256 << 10;
+
 const Send& send_of(const Call& call) { return std::get<Send>(call.request); }
 const Receive& receive_of(const Call& call) { return std::get<Receive>(call.request); }
 bool is_send(const Call& call) { return std::holds_alternative<Send>(call.request); }
@@ -45,7 +48,9 @@ Bytes with_type(int64_t type, Bytes text) {
 
 bool MessageQueue::commutes(const Call& call) const {
   if (!leaving().empty()) return false;  // or a busy queue could put off an interrupt for ever
-  if (const auto* receive = std::get_if<Receive>(&call.request)) return (receive->flags & MSG_COPY) == 0;
+  if (const auto* receive = std::get_if<Receive>(&call.request)) {
+    return (receive->flags & MSG_COPY) == 0 && (offered_.bytes < kMostOfferedInLine || !in_doubt_.select(*receive));
+  }
   if (!is_send(call)) return false;
   if (impatience(call) == 0) return true;  // it can wait for room
   const Load after = held_ + load_of(call);
@@ -320,7 +325,9 @@ void MessageQueue::commit(const std::deque<Delivery>::const_iterator& claimed, c
   const int64_t size = size_received(messages_.at(delivery.message).text, receive_of(call));
   if (receive_of(call).into_segment) context.spaces.transits().begin(header.space, call.from, call.id);
   remove(delivery.message, {pid, context.now(), delivery.number});
+  const Origin receiver = call.from;
   finish(delivery.receiver, size, {}, context);
+  context.step.deliver_held(receiver);  // the text came from the tail, so only that path is known to work
 }
 
 void MessageQueue::commit(const StepContext& context) {

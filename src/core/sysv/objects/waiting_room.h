@@ -18,7 +18,7 @@ class WaitingRoom {
   void update(const Origin& from, const Update& update, const StepContext& context);
   void set_standing(const Origin& origin, Standing standing, const StepContext& context);
 
-  // Whether the call sleeps in its place. If so it now counts as seen.
+  // Whether the call sleeps in its place. If so it now counts as seen, as do those ahead of it.
   bool show_asleep(const Origin& from, CallId call, const StepContext& context);
 
   // Its space is no longer still.

@@ -120,6 +120,40 @@ TEST_F(LateAnswers, AWakerWaitsForASleeperThatWasShownAsleep) {
   EXPECT_TRUE(poster.result && sender.result && taker.result && receiver.result);
 }
 
+TEST_F(LateAnswers, AWakerWaitsForThoseAheadOfASleeperThatWasShownAsleep) {
+  semop(1, -1);
+  receive(1);
+  ASSERT_TRUE(shows_asleep(semop(2, -1)) && shows_asleep(receive(2)));
+  cut();
+  const Thread &poster = semop(0, +1), &sender = send("text");
+  EXPECT_FALSE(poster.result);
+  EXPECT_FALSE(sender.result);
+  heal();
+  EXPECT_TRUE(poster.result && sender.result);
+}
+
+TEST_F(LateAnswers, FewLargeTextsAreOfferedBehindOneAnother) {
+  constexpr int64_t kSize = 8000;
+  constexpr size_t kCount = 100;
+  Thread& root = c.spawn(0);
+  root.subject.credentials.cap_sys_resource = true;
+  c.begin(root, resize_queue(queue, kCount * kSize));
+  c.settle();
+  for (size_t i = 0; i < kCount; ++i) ASSERT_EQ(send(std::string(kSize, 'x').c_str()).value(), 0);
+  std::vector<const Thread*> receivers;
+  for (size_t i = 0; i < kCount; ++i) {
+    Thread& receiver = c.spawn(1);
+    c.begin(receiver, Receive{queue, 0, kSize, 0});
+    receivers.push_back(&receiver);
+  }
+  std::deque<Bytes> offers;
+  while (c.deliver()) std::ranges::move(std::exchange(c.node(1).notices, {})[0], std::back_inserter(offers));
+  EXPECT_LT(offers.size(), kCount / 2);
+  c.node(1).notices[0] = std::move(offers);
+  c.settle();
+  for (const Thread* receiver : receivers) EXPECT_EQ(receiver->value(), kSize);
+}
+
 TEST_F(LateAnswers, ACallBehindAnOfferIsNotShownAsleep) {
   semop(1, -1);
   cut();
