@@ -49,7 +49,8 @@ Bytes with_type(int64_t type, Bytes text) {
 bool MessageQueue::commutes(const Call& call) const {
   if (!leaving().empty()) return false;  // or a busy queue could put off an interrupt for ever
   if (const auto* receive = std::get_if<Receive>(&call.request)) {
-    return (receive->flags & MSG_COPY) == 0 && (offered_.bytes < kMostOfferedInLine || !in_doubt_.select(*receive));
+    return (receive->flags & MSG_COPY) == 0 &&
+           (offered_.bytes < kMostOfferedInLine || !in_doubt_.select(*receive));
   }
   if (!is_send(call)) return false;
   if (impatience(call) == 0) return true;  // it can wait for room

@@ -81,7 +81,8 @@ bool WaitingRoom::show_asleep(const Origin& from, CallId call, const StepContext
   const auto found = tickets_.find({from, call});
   if (found == tickets_.end() || !available(sleeper(found->second), context)) return false;
   // A lapse would pass their offers on to this one, so their wakers must wait too.
-  for (auto& [ticket, ahead] : std::ranges::subrange(sleepers_.begin(), sleepers_.upper_bound(found->second))) {
+  for (auto& [ticket, ahead] :
+       std::ranges::subrange(sleepers_.begin(), sleepers_.upper_bound(found->second))) {
     if (available(ahead, context)) on_seen(ahead);
   }
   return true;
