@@ -694,3 +694,9 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A snapshot lost a message on its way into a segment](bugs/save-splits-msgrcv.md)
 - [A spread worker's signals, input and end each went their own way](bugs/spread-lost-its-order.md)
 - [A spread worker was not quite the process that had been started](bugs/spread-was-another-process.md)
+- [A claimed message's answer was stuck behind a large one](bugs/blocked-tcp-still-loses.md)
+- [Timers in many receivers multiplied a queue's traffic](bugs/lapses-resend-texts.md)
+- [A listener whose process had exited took a later message](bugs/sibling-exit-takes-message.md)
+- [A program that had heard of a holder's death still found its lock taken](bugs/suspect-undo-unseen.md)
+- [A move of a head doubled a time-out](bugs/time-out-starts-again.md)
+- [A post passed a sleeper that had been shown asleep](bugs/unseen-sleeper-hides-post.md)
