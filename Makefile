@@ -65,6 +65,7 @@ test: everything
 release-check: everything
 	$(call need,rpm release)
 	/usr/bin/python3 -B -m pytest -v tests/release
+	KEYSPAN_HEAVY=1 /usr/bin/python3 -B -m pytest -v tests/known
 
 sanitize:
 	$(call need,sanitize)

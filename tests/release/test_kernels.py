@@ -2,6 +2,7 @@
 
 import re
 
+import pytest
 from emulator import Kernel
 
 DEMO = "tools/demo --out /tmp/demo --nodes 3 --workers 3 --model-mb 16 --shots 12 --receivers 2"
@@ -28,6 +29,12 @@ def test_6_12_runs_the_imaging_job_and_holds_calls_and_exits(tmp_path):
     status, output = Kernel("linux-image-6.12-amd64", tmp_path).run(script, timeout=1800)
     assert status == 0 and output.startswith("6.12.") and "The images are identical." in output
     assert re.search(r"= \d+ passed in ", output)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: old-kernel-end-unheld")
+def test_6_12_holds_the_end_of_a_process_that_is_killed_while_it_dumps_core(tmp_path):
+    script = "python3 -B -m pytest --runxfail tests/known/test_lost_data.py -k dumps_core"
+    assert Kernel("linux-image-6.12-amd64", tmp_path).run(script, timeout=900)[0] == 0
 
 
 def test_6_1_is_refused_in_one_line(tmp_path):

@@ -1,0 +1,99 @@
+"""Open bugs that lose data. Each test states what should hold, and is expected to fail."""
+
+import os
+import select
+import shlex
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from localcluster import eventually
+from stage import PROGRAMS, stage
+from support import comes_true
+from test_ends import HOLD, VICTIM
+from test_escapes import FUSE, with_fuse
+from test_known_issues import known
+from test_leaving import agent_pid
+from weather import Weather
+
+LINUX = tuple(int(part) for part in os.uname().release.split(".")[:2])
+
+
+@known("alarm-jump-loses-message", is_race=True)
+def test_a_receive_that_an_alarm_ends_leaves_the_message(tmp_path):
+    with stage(tmp_path) as world:
+        queue = world.queue(lambda chain: VICTIM not in chain)
+        with Weather(world.machines, "--delay-ms", 20):
+            for milliseconds in range(10, 200, 20):
+                world.observer(f"msgsnd({queue})")
+                received = int(world.machines.run(VICTIM, [PROGRAMS / "timed-receiver", queue, milliseconds]).stdout)
+                assert world.observer(f"msgrcv({queue}, NOWAIT)") == ("ENOMSG" if received else 4)
+
+
+@known("dead-receiver-takes-message", is_race=True)
+def test_a_message_outlasts_a_machine_on_which_no_receive_returned_it(tmp_path):
+    with stage(tmp_path, settings="lease_ms = 5000\n") as world:
+        queue = world.queue(lambda chain: VICTIM not in chain)
+        world.victim.begin(f"msgrcv({queue})")
+        world.settle(world.victim)
+        with Weather(world.machines, "--delay-ms", 100, source=f"127.1.0.{100 + VICTIM}"):
+            world.observer.begin(f"msgsnd({queue})")
+            time.sleep(0.05)  # the claim is on its way
+            os.kill(agent_pid(world.machines, VICTIM), signal.SIGKILL)
+            world.observer.result()
+            received = world.victim.result() == 4
+            assert received or comes_true(lambda: world.observer(f"queued({queue})") == 1, 12)
+
+
+@known("killed-receiver-takes-message", is_race=True)
+def test_a_receiver_that_is_killed_while_its_node_cannot_send_takes_no_later_message(tmp_path):
+    with stage(tmp_path) as world:
+        queue = world.queue(lambda chain: VICTIM not in chain)
+        world.victim.begin(f"msgrcv({queue})")
+        world.settle(world.victim)
+        with world.slow(0.3, fault=("cut", VICTIM, "--one-way")):
+            world.victim.kill_unseen()
+            time.sleep(0.05)
+            world.observer(f"msgsnd({queue})")
+        world.victim.result()
+        assert world.observer(f"queued({queue})") == 1
+
+
+@known("cut-holders-write-lands-late")
+def test_a_lock_does_not_pass_on_while_its_holders_write_is_on_the_way_to_a_file_server(tmp_path):
+    """The server is outside Keyspan, and keeps the write waiting."""
+    with stage(tmp_path, settings="") as world:
+        lock, gate = world.set(1), tmp_path / "server.gate"
+        script = f"semop({lock}, pack 's3', 0, -1, 0x1000) && open(F, '+<server/file') or die; syswrite F, 'old'"
+        holder = shlex.join(world.machines.command(VICTIM, ["perl", "-e", script]))
+        gate.touch()
+        with subprocess.Popen(["timeout", "120", "unshare", "--mount", *with_fuse("server", FUSE, holder)], cwd=tmp_path):
+            try:
+                eventually((tmp_path / "server.waiting").exists)
+                world.machines.drill("cut", VICTIM)
+                world.observer.begin(f"semop({lock}, {HOLD})")
+                assert not select.select([world.observer.link], [], [], 60)[0]
+            finally:
+                gate.unlink()
+                world.machines.drill("heal")
+
+
+@pytest.mark.skipif(LINUX >= (6, 15), reason="tests/release runs it on Linux 6.12")
+@known("old-kernel-end-unheld", is_race=True)
+def test_a_process_that_is_killed_while_it_dumps_core_is_not_seen_to_end_before_its_undo(tmp_path):
+    if Path("/proc/sys/kernel/core_pattern").read_text()[0] in "|/@":
+        pytest.skip("this machine keeps cores in a place of its own")
+    with stage(tmp_path) as world:
+        for attempt in range(3):
+            folder, victim = tmp_path / str(attempt), world.spawn(VICTIM)
+            folder.mkdir()
+            victim(f"os.chdir({str(folder)!r}), prepare_core(128), semop({world.set(1)}, {HOLD})")
+            world.machines.drill("cut", VICTIM)
+            victim.signal(signal.SIGABRT)
+            eventually(lambda: list(folder.glob("core*")), pause=0.001)
+            victim.signal(signal.SIGKILL)
+            assert not victim.is_seen_to_end(4)
+            world.machines.drill("heal")
+            victim.result()

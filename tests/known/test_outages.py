@@ -1,0 +1,66 @@
+"""Open bugs that hold up programs or commands. Each test states what should hold, and is expected to fail."""
+
+import os
+import shutil
+import tempfile
+
+from localcluster import LocalCluster
+from stage import PYTHON, heavy
+from support import PATIENCE, PIPES, comes_true, read_line
+from test_known_issues import known
+
+LOADER = """
+import ctypes, os, sys, time
+libc, size = ctypes.CDLL(None), 8 << 20
+libc.shmat.restype = ctypes.c_long
+part = (ctypes.c_char * size).from_address(libc.shmat(libc.shmget(1, 12 * size, 0o1600), None, 0) + int(sys.argv[2]) * size)
+file = os.open(sys.argv[1], os.O_RDONLY | os.O_DIRECT)
+print(os.preadv(file, [part], 0), flush=True)
+while os.preadv(file, [part], 0):
+    time.sleep(0.001)
+"""
+
+
+@heavy
+@known("restart-needs-substitutes-logs", is_race=True)
+def test_a_cluster_that_was_stopped_one_by_one_starts_with_the_listed_machines_logs(agents, folder):
+    everyone, council = range(150, 156), "127.1.0.150,127.1.0.151,127.1.0.152"
+    for byte in everyone:
+        agents.start(byte, council)
+    agents.await_service(*everyone)
+    for byte in everyone[:-1]:
+        agents.running[byte].terminate()
+        agents.running[byte].wait(3 * PATIENCE)
+    agents.keyspan(everyone[-1], "shutdown", check=False)
+    agents.running[everyone[-1]].wait(3 * PATIENCE)
+    for byte in everyone[3:]:
+        shutil.rmtree(folder / f"{byte}/data")
+    for byte in everyone:
+        agents.start(byte, council, first_start=False)
+    assert comes_true(lambda: agents.status(150).get("serving"), 25)
+
+
+@heavy
+@known("direct-reads-defeat-snapshot", is_race=True)
+def test_a_job_that_keeps_reading_directly_into_a_segment_can_be_saved(tmp_path):
+    with LocalCluster(3) as cluster, tempfile.NamedTemporaryFile(dir="/var/tmp") as traces:
+        traces.write(os.urandom(8 << 20))
+        traces.flush()
+        for loader in [cluster.start(slot % 3, [*PYTHON, LOADER, traces.name, slot], **PIPES) for slot in range(12)]:
+            read_line(loader.stdout)
+        for _ in range(4):
+            assert cluster.keyspan("space", "snapshot", "default", tmp_path / "saved", "--wait", 10, check=False).returncode == 0
+
+
+@heavy
+@known("niced-exit-holds-others", is_race=True)
+def test_exits_at_a_low_priority_on_a_busy_core_hold_up_no_others():
+    busy, *idle = sorted(os.sched_getaffinity(0))
+    life = "fork or POSIX::_exit(0); wait"
+    spinner, niced = "1 while time < $^T + 20", f"while (time < $^T + 20) {{ {life} }}"
+    timed = f"while (($began = time) < $^T + 10) {{ {life}; print time - $began, ' '; sleep 0.002 }}"
+    perl = ["perl", "-MPOSIX", "-MTime::HiRes=time,sleep", "-e"]
+    with LocalCluster(3) as cluster:
+        cluster.start(0, ["taskset", "-c", busy, *perl, f"fork; fork; unless (fork) {{ fork; POSIX::nice(19); {niced} }} {spinner}"])
+        lives = cluster.run(0, ["taskset", "-c", ",".join(map(str, idle)), *perl, timed]).stdout
+    assert max(map(float, lives.split())) < 0.5
