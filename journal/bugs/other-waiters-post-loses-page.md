@@ -12,4 +12,4 @@
 
 **Cost.** The winner makes one more round trip if it then needs the page.
 
-**What is left.** A thread whose instructions cannot run at a shard, such as a static program's, still fetches the page. That stays a known issue, and the test's static case is expected to fail.
+**What is left.** A thread whose instructions cannot run at a shard, such as a static program's, or a threaded one's that has a handler, still fetches the page. So does a waiter on a condition variable or a read-write lock, which stores to other words; a second model tester found those. That stays a known issue, and the test's static case is expected to fail.

@@ -55,14 +55,23 @@ long store(long page, long value) {
   return value;
 }
 
+// No loop is proven beside a handler that jumps.
+struct Provable {
+  ~Provable() { std::signal(SIGBUS, handler); }
+
+  sighandler_t handler = std::signal(SIGBUS, SIG_DFL);
+};
+
 // Each page gets its own number.
 long fill(long first, long count) {
+  const Provable provable;
   for (long page = first; page < first + count; ++page) store(page, page);
   return count;
 }
 
 // A thread stores -1 to each page while a flag on its stack is clear. Sets that flag after the first store.
 long cancel_a_fill(long first, long count) {
+  const Provable provable;
   static std::atomic<std::atomic<int>*> flag;
   std::thread([=] {
     std::atomic<int> cancelled = 0;

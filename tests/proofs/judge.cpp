@@ -63,8 +63,7 @@ ThreadStart start_of(const ucontext_t& context) {
   start.crash_handler = handler_of(SIGBUS);  // SIGSEGV is the judge's
   for (int signal = 1; signal < SIGSYS; ++signal) {
     const uint64_t handler = handler_of(signal);
-    if (signal != SIGSEGV && handler != 0 && handler != start.crash_handler)
-      start.handlers.push_back(handler);
+    if (signal != SIGSEGV && handler != 0) start.add_handler(signal, handler);
   }
   return start;
 }

@@ -45,6 +45,11 @@ def test_a_random_program_writes_what_is_claimed(seed, tmp_path):
     assert judge([tmp_path / "random"], every=60)["claims"] > 100
 
 
+@pytest.mark.parametrize("flags", ["-O0", "-O2"])
+def test_a_loop_that_a_harmless_looking_handler_ends_writes_what_is_claimed(flags, tmp_path):
+    judge([build("sly.c", flags, tmp_path), 3, 1501, 3000])
+
+
 @pytest.mark.xfail(raises=AssertionError, reason="known issue: steered-loop-risks-pages")
 def test_a_loop_that_another_process_cuts_short_writes_what_is_claimed(tmp_path):
     judge([build("steered.c", "-O2", tmp_path), 3, 1501, 3000])

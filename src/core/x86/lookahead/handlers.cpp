@@ -1,6 +1,9 @@
 #include "x86/lookahead/handlers.h"
 
+#include <algorithm>
+#include <csignal>
 #include <deque>
+#include <set>
 #include <utility>
 
 #include "x86/lookahead/objects.h"
@@ -32,10 +35,7 @@ class Survey {
     for (const uint64_t handler : handlers) pending_.push_back({handler});
     for (int left = kMostInstructions; !pending_.empty() && left > 0; pending_.pop_front()) {
       const Way way = pending_.front();
-      Op& op = *view_.op_at(way.rip);
-      const uint64_t kind = 1U << (way.framed + 2 * way.has_context);
-      if (std::exchange(op.mark, mark_) != mark_) op.mark_context = 0;
-      if ((std::exchange(op.mark_context, op.mark_context | kind) & kind) == 0) visit(op, way), --left;
+      if (seen_.insert(way).second) visit(*view_.op_at(way.rip), way), --left;
     }
     effects_.are_obscure |= !pending_.empty();
     effects_.jump_out |= uses_context_ && effects_.change_anything;
@@ -45,8 +45,13 @@ class Survey {
  private:
   struct Way {
     uint64_t rip = 0;
-    bool framed = false;      // rbp is known to point into the stack
-    bool has_context = true;  // rdx still points to the saved registers
+    bool framed = false;                                  // rbp is known to point into the stack
+    bool has_context = true;                              // rdx still points to the saved registers
+    bool has_called = false;                              // System V, which may store through any pointer
+    std::optional<uint64_t> rsi;                          // if it is a constant
+    std::pair<uint8_t, uint64_t> latest{kNoRegister, 0};  // another register that has just got one
+
+    auto operator<=>(const Way&) const = default;
   };
 
   void visit(Op& op, Way way) {
@@ -54,12 +59,33 @@ class Survey {
     effects_.jump_out |= changes_stacks(op);
     uses_context_ |= way.has_context && reads_rdx(op);
     note_stores(op, way.framed);
+    note_constant(op, way);
     if ((op.generals_written >> kRbp & 1) != 0) way.framed = op.what == Do::Move && names(op.right, kRsp);
     way.has_context &= (op.generals_written >> kRdx & 1) == 0;
     bool goes_on = op.what != Do::Return && op.what != Do::Jump;
     if (op.what == Do::Jump || op.what == Do::JumpIf || op.what == Do::Call)
       goes_on &= follow(op, way) || op.what == Do::JumpIf;
-    if (goes_on) pending_.push_back({op.rip + op.length, way.framed, way.has_context && op.what != Do::Call});
+    way.rip = op.rip + op.length;
+    if (op.what == Do::Call) way.has_context = false, way.rsi.reset();
+    if (goes_on) pending_.push_back(way);
+    effects_.change_anything |= way.has_called && op.what == Do::Return;
+  }
+
+  // To know which handler a handler sets.
+  static void note_constant(const Op& op, Way& way) {
+    std::optional<uint64_t> value;
+    if (op.what == Do::Zero) value = 0;
+    if (op.what == Do::Lea && is_static(op)) value = op.displacement;
+    if (op.what == Do::Move && op.right.type == Arg::Immediate) value = op.immediate;
+    if (op.what == Do::Move && names(op.right, way.latest.first)) value = way.latest.second;
+    if ((op.generals_written >> kRsi & 1) != 0) way.rsi.reset();
+    if (op.generals_written != 0 || op.what == Do::Call) way.latest = {kNoRegister, 0};
+    if (!value || op.to.type != Arg::General || op.to.size < 4) return;
+    if (op.to.number == kRsi) {
+      way.rsi = value;
+    } else {
+      way.latest = {op.to.number, *value};
+    }
   }
 
   void note_stores(const Op& op, bool framed) {
@@ -73,7 +99,7 @@ class Survey {
   }
 
   // Returns whether its target may come back.
-  bool follow(Op& op, Way way) {
+  bool follow(Op& op, Way& way) {
     Op* stub = op.to.type == Arg::Immediate ? view_.op_at(op.immediate) : &op;
     if (stub->what == Do::Nothing) stub = view_.op_at(stub->rip + stub->length);
     if (stub != &op && (stub->what != Do::Jump || stub->to.type == Arg::Immediate)) {
@@ -83,7 +109,12 @@ class Survey {
     }
     if (stub->to.type == Arg::Memory && is_static(*stub))
       name_import(view_, *stub, view_.original(stub->displacement, 8).now);
-    effects_.are_obscure |= stub->import == Import::None;
+    if (stub->import == Import::SetsHandler && way.rsi > reinterpret_cast<uint64_t>(SIG_HOLD))
+      pending_.push_back({way.rsi.value_or(0)});
+    effects_.are_obscure |= stub->import == Import::None || stub->import == Import::SetsAction ||
+                            (stub->import == Import::SetsHandler && !way.rsi);
+    way.has_called |= stub->import == Import::Ipc;
+    effects_.change_anything |= way.has_called && op.what != Do::Call && stub->import < Import::Ends;
     effects_.change_anything |= stub->import < Import::Ipc;
     effects_.jump_out |= stub->import == Import::Jumps;
     return stub->import < Import::Ends;
@@ -92,13 +123,20 @@ class Survey {
   View& view_;
   const uint64_t fs_base_;
   std::vector<Span>& stored_;
-  const uint64_t mark_ = view_.new_mark();
+  std::set<Way> seen_;
   std::deque<Way> pending_;
   HandlerEffects effects_;
   bool uses_context_ = false;
 };
 
 }  // namespace
+
+// The crash handler is one only for signals that would dump core, which are those that Fortran gives it.
+void ThreadStart::add_handler(int signal, uint64_t handler) {
+  constexpr std::array kCrashes{SIGQUIT, SIGILL,  SIGTRAP, SIGABRT, SIGBUS,
+                                SIGFPE,  SIGSEGV, SIGXCPU, SIGXFSZ, SIGSYS};
+  if (handler != crash_handler || std::ranges::count(kCrashes, signal) == 0) handlers.push_back(handler);
+}
 
 HandlerEffects survey_handlers(View& view, const std::vector<uint64_t>& handlers, uint64_t fs_base,
                                std::vector<Span>& stored) {

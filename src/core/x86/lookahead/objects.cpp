@@ -24,8 +24,10 @@ Import import_named(std::string_view library, std::string_view name) {
     return Import::Jumps;
   if (among(name,
             " write printf fprintf __printf_chk __fprintf_chk puts fputs fwrite fflush perror kill raise "
-            "signal __sysv_signal alarm getpid unlink close "))
+            "alarm getpid unlink close "))
     return Import::Harmless;
+  if (among(name, " signal __sysv_signal sysv_signal bsd_signal ssignal sigset ")) return Import::SetsHandler;
+  if (among(name, " sigaction __sigaction sigvec ")) return Import::SetsAction;
   if (library == "libgcc_s.so.1" && among(name, " __mulsc3 __muldc3 __divsc3 __divdc3 __powisf2 __powidf2 "))
     return Import::Pure;
   if (library == "libc.so.6")

@@ -33,6 +33,8 @@ enum class Import : uint8_t {
   Fill,
   Ipc,
   Harmless,
+  SetsHandler,  // to its second argument
+  SetsAction,
   Ends,
   Jumps
 };

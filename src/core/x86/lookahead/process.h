@@ -61,7 +61,10 @@ struct ThreadStart {
   std::array<std::array<uint64_t, 2>, kVectors> vectors{};  // compilers spill integers to them
   std::vector<uint64_t> handlers;                           // of signals, but for the next
   uint64_t crash_handler = 0;  // probably ends the process, so it need not be understood in full
-  Span rseq;                   // the kernel writes it
+
+  // Call once `crash_handler` is set.
+  void add_handler(int signal, uint64_t handler);
+  Span rseq;  // the kernel writes it
 };
 
 // Inputs that a proof takes as unknown, so that it holds whatever they are.

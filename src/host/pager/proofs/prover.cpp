@@ -28,8 +28,7 @@ x86::ahead::ThreadStart start_of(const SleepingThread& thread) {
     const uint64_t handler = thread.handlers[signal - 1];
     const bool is_libcs =
         signal == __SIGRTMIN || signal == __SIGRTMIN + 1;  // every threaded program has these
-    if (is_function(handler) && handler != start.crash_handler && !is_libcs)
-      start.handlers.push_back(handler);
+    if (is_function(handler) && !is_libcs) start.add_handler(signal, handler);
   }
   return start;
 }
