@@ -700,3 +700,4 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A program that had heard of a holder's death still found its lock taken](bugs/suspect-undo-unseen.md)
 - [A move of a head doubled a time-out](bugs/time-out-starts-again.md)
 - [A post passed a sleeper that had been shown asleep](bugs/unseen-sleeper-hides-post.md)
+- [Three handlers that looked harmless ended a proven loop](bugs/handler-spoils-proof.md)
