@@ -27,5 +27,7 @@ target_link_options(counters PRIVATE -fno-sanitize=all)
 set_target_properties(counters PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${home}/bin)
 
 add_library(masked_userfaultfd MODULE masked_userfaultfd.c)
+add_library(without_aes MODULE without_aes.c)
+target_compile_definitions(without_aes PRIVATE _GNU_SOURCE)
 
 keyspan_pytests(cli CORES 2 LONG leaving warden membership late_stops)

@@ -142,6 +142,27 @@ def test_symbols_need_the_askers_rights_and_the_same_file(site):
     assert report["waits"][0]["sites"][0]["frames"][0]["function"].startswith("0x")
 
 
+def test_a_fifo_beside_a_program_holds_no_profile_up(site):
+    run_checked(["strip", site.bin / "counters"])
+    os.mkfifo(site.bin / "counters.debug")
+    site.count(0, 8)
+    assert site.profile(0)["waits"][0]["sites"][0]["frames"][0]["module"] == "counters"
+
+
+@pytest.mark.parametrize("space", ["default", "survey"])
+def test_ps_lists_a_process_whose_first_thread_has_ended(site, space):
+    script = """import ctypes, os, threading, time
+def work():
+    while open("/proc/self/stat").read().split()[2] != "Z": time.sleep(0.01)
+    print(os.getpid(), flush=True)
+    os.read(0, 1)
+threading.Thread(target=work).start()
+ctypes.CDLL(None).pthread_exit(None)"""
+    job = site.cluster.start(1, ["/usr/bin/python3", "-c", script], env=os.environ | {"KEYSPAN_SPACE": space}, **PIPES)
+    pid = int(read_line(job.stdout))
+    assert [(each["pid"], each["space"]) for each in site.ask(0, "ps")] == [(pid, space)]
+
+
 def test_ping_pong_waits_for_messages_and_saves(site):
     site.begin("ping_pong", "--length", 1e4)
     report = site.profile()
@@ -200,6 +221,23 @@ def test_a_long_sleep_counts_in_full_and_names_its_semaphore(site):
         ("--pid", sleeper["pid"] + 1, 0),
     ]:
         assert len(site.ask(ADA, "profile", "--seconds", 0.1, option, value)["processes"]) == found, (option, value)
+
+
+def test_a_sleep_on_a_named_semaphore_counts_as_waiting(site):
+    script = """import ctypes
+libc = ctypes.CDLL(None)
+libc.sem_open.restype = ctypes.c_void_p
+semaphore = ctypes.c_void_p(libc.sem_open(b"/never", 0o100, 0o600, 0))
+print("open", flush=True)
+libc.sem_wait(semaphore)"""
+    assert read_line(site.start(ADA, 1, "env", "KEYSPAN_LOCKS=cluster", "/usr/bin/python3", "-c", script).stdout) == "open"
+
+    def shows_it():
+        report = site.profile()
+        return waits(report, "lock") and 0.9 < time_on(report, "node1")["semaphores"] < 1.01
+
+    eventually(shows_it)
+    assert "python3 sleeps on a lock at offset" in site.text(ADA, "profile", "--seconds", 1)
 
 
 def test_blocked_groups_like_sleepers(site):

@@ -84,3 +84,25 @@ def test_an_interactive_shell_has_job_control(cluster, converse, shell, farewell
     converse("\x03", "inner> ")
     converse("echo status $?\n", "status 130")
     converse("exit 5\n", farewell)
+
+
+ECHOER = "setpgrp; $| = 1; print qq(up ), 1 + 1, qq(\\n); print uc while <STDIN>"
+
+
+@pytest.mark.parametrize("program", [["perl", "-e", "$SIG{TTIN} = 'IGNORE';" + ECHOER],
+                                     ["timeout", "200", "perl", "-e", ECHOER.removeprefix("setpgrp;")]], ids=["itself", "child"])
+def test_a_leader_that_calls_setpgid_keeps_its_terminal_and_job_control(cluster, converse, program):
+    converse(on_node(cluster, *program) + "\n", "up 2")
+    converse("first\n", "FIRST")
+    converse("\x1a", r"(?s)Stopped.*\n\$ $")
+    converse("fg\n", r"STDIN.*\n")
+    converse("second\n", "SECOND")
+    converse("\x04", r"\$ $")
+    converse("echo status $?\n", "status 0")
+
+
+def test_such_a_leader_stops_for_input_in_the_background_and_its_shell_knows(cluster, converse):
+    converse(on_node(cluster, "perl", "-e", ECHOER) + " & wait $!; echo status $?\n", r"(?s)status 149.*\$ $")
+    converse("fg\n", r"STDIN.*\n")
+    converse("first\n", "FIRST")
+    converse("\x04", r"\$ $")

@@ -35,6 +35,13 @@ def test_a_listing_of_thousands_has_each_object_once(run):
     assert keys_in(run(1, "cat", "/proc/sysvipc/sem")) == list(range(301, 1501))
 
 
+def test_hundreds_of_open_listings_are_all_whole(run):
+    script = """defined semget $_, 1, 01600 or die for 1..1500;
+        for (1..600) { open $files[$_], '/proc/sysvipc/sem' or die; sysread $files[$_], $byte, 1 or die }
+        print 0 + (() = readline $files[1])"""
+    assert run(0, "perl", "-e", script) == "1501"
+
+
 def test_every_kind_of_reader_gets_its_key_spaces_objects(cluster, run, key, tmp_path):
     run_checked(["gcc", "-static", "-x", "c", "-", "-o", tmp_path / "cat"], input=STATIC_CAT)
     cluster.run(0, ["perl", "-e", MAKE, key])

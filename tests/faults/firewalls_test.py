@@ -34,6 +34,25 @@ def test_a_firewall_passes_only_udp_to_one_node(scenario, who):
     run.verdict(killed=[victim], lost_pages=0)
 
 
+def test_a_node_that_can_dial_but_not_be_dialled_is_the_one_to_go(scenario):
+    """It leads the council, so that a tie would spare it."""
+    run = scenario()
+    before, victim = run.incarnations(), run.leader()
+
+    def expelled():
+        return [node for node, incarnation in run.incarnations().items() if incarnation != before[node]]
+
+    with run.fault("endanger", victim):
+        host, port = members(run.status())[victim]["address"].split(":")
+        block_tcp(run, f"ip daddr {host} tcp dport {port}")
+        run.up.remove(victim)
+        wait_for("an expulsion", expelled)
+        run_checked([*inside(run.cluster, "nft"), "delete table ip wall"])
+    run.rejoin(victim)
+    assert expelled() == [victim]
+    run.verdict(killed=[victim], lost_pages=0)
+
+
 def test_a_firewall_between_two_nodes_is_bypassed(scenario):
     run = scenario()
     with run.fault("disturb", 3, 4):

@@ -116,6 +116,7 @@ for k in {keys}:
 """
     values = cluster.run(witness, python(reopen), stdin=subprocess.DEVNULL).stdout.split()
     assert list(map(int, values)) == [-errno.EIO if set(chains[k]) == set(victims) else k for k in keys]
+    assert "listing of /proc/sysvipc is incomplete" in cluster.run(witness, ["timeout", 30, "ipcs", "-s"]).stderr
 
     cluster.keyspan("recover", "--node", witness, "accept-loss")
     wait_for("a whole cluster", lambda: is_whole(cluster, range(6)))

@@ -1,1 +1,10 @@
-keyspan_pytests(guards CORES 2 LONG stalls)
+add_executable(crowd crowd.c)
+add_executable(slow_pages slow_pages.cpp)
+target_include_directories(slow_pages PRIVATE ${KEYSPAN_HEADERS})
+foreach(program crowd slow_pages)
+  target_compile_options(${program} PRIVATE -fno-sanitize=all)
+  target_link_options(${program} PRIVATE -fno-sanitize=all)
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+endforeach()
+
+keyspan_pytests(guards CORES 2 LONG stalls crowds)

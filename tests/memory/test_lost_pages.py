@@ -7,7 +7,7 @@ import struct
 import time
 
 import pytest
-from localcluster import BIN, eventually
+from localcluster import BIN, eventually, run_checked
 from puppet import Puppet
 
 BUS = -signal.SIGBUS
@@ -90,6 +90,9 @@ def test_a_dump_has_every_page_that_is_not_lost_and_replaces_no_file(waiting, tm
     partial = dump(reader.id, "partial")
     assert partial.returncode == 1 and "1 lost pages" in partial.stderr
     assert (tmp_path / "partial").read_bytes() == expected
+    words = [BIN / "keyspan", "dump", "--dir", waiting.directory, "--node", 2, reader.id, "-"]
+    unread = run_checked(["sh", "-c", '"$@" >/dev/null', "sh", *words], check=False)
+    assert unread.returncode == 1 and "1 lost pages" in unread.stderr
 
     assert named_pages(waiting.keyspan("recover", "--node", 1, "clear-pages", reader.id).stdout) == [1]
     assert dump(reader.id, "whole").returncode == 0

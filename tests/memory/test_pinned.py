@@ -219,6 +219,24 @@ def test_status_marks_a_pinned_page(cluster, crowd):
     finish(cluster, crowd)
 
 
+def test_a_short_stall_does_not_send_a_pinned_page_round_its_users(cluster, crowd):
+    def fetches():
+        return sum(cluster.ask_agent(node, "activity")["counters"]["pages_fetched"] for node in range(3))
+
+    costs = []
+    for _ in range(4):
+        await_remote_execs(cluster, 0, 500)
+        before = fetches()
+        cluster.drill("blackout")
+        time.sleep(0.6)
+        cluster.drill("heal")
+        for node in range(3):
+            await_remote_execs(cluster, node, 20)
+        costs.append(fetches() - before)
+    finish(cluster, crowd)
+    assert min(costs) == 0, costs
+
+
 def test_remote_execs_outlast_a_freeze(cluster, crowd):
     await_remote_execs(cluster, 0, 200)
     cluster.drill("blackout")

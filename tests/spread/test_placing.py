@@ -52,6 +52,15 @@ def test_what_cannot_be_carried_runs_at_home_and_says_why(cluster, folder, reaso
     assert (done.stdout, places(folder)) == ("7\n", ["home"])
 
 
+def test_the_mounts_of_a_container_are_not_read(cluster, folder):
+    """Anyone can make that table so long that reading it would stall the agent."""
+    done = cluster.job(master("""
+        def prepare(): assert libc.unshare(0x10020000) == 0 and libc.mount(b"none", b"/mnt", b"tmpfs", 0, None) == 0
+        wait(start("pass", prepare))
+    """))
+    assert "runs on the node that started it" in done.stderr and "mount" not in done.stderr
+
+
 CROWD = """
     pids = [start_ready("say(node()); ready(); pause()") for _ in range({})]
     for pid in pids: os.kill(pid, SIGTERM); wait(pid)

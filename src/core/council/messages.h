@@ -220,7 +220,7 @@ struct Sounding {
   KS_FIELDS(id)
 };
 
-// From that party to a member and back, always on a direct connection.
+// From that party to a member and back, always on a direct connection. The answer takes a new one.
 struct Knock {
   enum class Kind : uint8_t { First, Afresh, Answer };
 

@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "base/overloaded.h"
 #include "base/probe.h"
+#include "base/slice.h"
 #include "council/timing.h"
 #include "pages/directory/directory.h"
 #include "sysv/home/table.h"
@@ -15,9 +16,6 @@ namespace {
 
 // Enough for a call that starts and ends on this node, without letting local traffic starve the network.
 constexpr int kRoundsPerPoll = 8;
-
-// A call can take milliseconds, and thousands can come at once. Heartbeats must get in between them.
-constexpr Duration kTurn = 10ms;
 
 // A larger message of a page shard is bulk. This much delays what follows it by less than a hop.
 constexpr size_t kLargestMiss = size_t{40} << 10;
@@ -57,7 +55,7 @@ bool Node::poll() {
   if (council_.next_deadline() <= now) council_.tick();
   if (links_.next_deadline() <= now) links_.tick();
   worked |= !backlog_.empty();
-  open_until(now + kTurn, backlog_);
+  open_until(now + Slice::kLength, backlog_);
   turn_ends_ = kNever;
   for (int round = 0; round < kRoundsPerPoll; ++round) {
     if (router_.next_deadline() <= now) router_.tick();
@@ -68,7 +66,7 @@ bool Node::poll() {
     }
     if (to_self_.empty()) break;
     worked = true;
-    open_until(now + 2 * kTurn, to_self_);
+    open_until(now + 2 * Slice::kLength, to_self_);
   }
   worked |= links_.needs_flush();
   links_.flush();
@@ -166,18 +164,19 @@ void Node::on_message(NodeId from, Bytes message) {
   std::optional<Envelope> envelope = decode<Envelope>(message, Format::Compact);
   if (!envelope) return;
   const auto* body = std::get_if<replication::Message>(&envelope->body);
-  if (body == nullptr || envelope->number == 0) {
-    const Time now = clock_.now();
-    turn_ends_ = std::min(turn_ends_, now + kTurn);
-    if (backlog_.empty() && now < turn_ends_ && !KS_BAD_LUCK("node: a turn has no time left"))
-      return open(from, std::move(*envelope));
-    backlog_.emplace_back(from, std::move(*envelope));
-    return;
-  }
+  if (body == nullptr || envelope->number == 0) return open_in_turn(from, std::move(*envelope));
   const ShardId shard = shard_of(*body);
   const uint64_t number = envelope->number;
   page_order_.accept(from, shard, number, std::move(*envelope),
-                     [&](Envelope next) { open(from, std::move(next)); });
+                     [&](Envelope next) { open_in_turn(from, std::move(next)); });
+}
+
+void Node::open_in_turn(NodeId from, Envelope envelope) {
+  const Time now = clock_.now();
+  turn_ends_ = std::min(turn_ends_, now + Slice::kLength);
+  if (backlog_.empty() && now < turn_ends_ && !KS_BAD_LUCK("node: a turn has no time left"))
+    return open(from, std::move(envelope));
+  backlog_.emplace_back(from, std::move(envelope));
 }
 
 // Opens at least one, and none that are added meanwhile.

@@ -110,6 +110,7 @@ class Node final : public NetworkListener,
   using Envelopes = std::deque<std::pair<NodeId, Envelope>>;  // with their senders
 
   void post(NodeId to, Lane lane, Envelope envelope);
+  void open_in_turn(NodeId from, Envelope envelope);
   void open_until(Time until, Envelopes& envelopes);
   void open(NodeId from, Envelope envelope);
 

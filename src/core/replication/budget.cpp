@@ -202,9 +202,15 @@ Rationing Budget::rationing_at(int64_t load) const {
 }
 
 // Most of the buffers' share always stays free, for bursts between two readings.
-int64_t Budget::cache_capacity() const {
-  if (ceiling_) return kSmallestCache;
-  return std::max(kSmallestCache, limit() - std::max(used() + buffers(), reading_.heap + buffers() / 4 * 3));
+int64_t Budget::left_over() const {
+  return limit() - std::max(used() + buffers(), reading_.heap + buffers() / 4 * 3);
 }
+
+int64_t Budget::cache_capacity() const {
+  return ceiling_ ? kSmallestCache : std::max(kSmallestCache, left_over() - reading_.page_tables);
+}
+
+// Objects that fill the budget must not cost small programs their lives.
+int64_t Budget::most_page_tables() const { return std::max(left_over() / 2, buffers() / 3); }
 
 }  // namespace keyspan::replication

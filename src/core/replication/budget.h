@@ -20,8 +20,9 @@ void add(Usage& usage, Account account, int64_t bytes);
 struct MemoryReading {
   Time at;
   int64_t limit = int64_t{1} << 56;
-  int64_t heap = 0;  // resident, without the page cache
-  int64_t idle = 0;  // the part of `heap` that is ready for reuse
+  int64_t heap = 0;         // resident, without the page cache
+  int64_t idle = 0;         // the part of `heap` that is ready for reuse
+  int64_t page_tables = 0;  // the part of programs' that counts against `limit`
   // Set while the kernel refuses allocations below the limit: what is left of the agent's reserve.
   std::optional<int64_t> last_reserve;
 };
@@ -69,12 +70,14 @@ class Budget {
   // Every other judgement overlooks snapshots' copies, so they must go as soon as their memory is needed.
   bool must_evict_snapshots() const { return of_snapshots_ > 0 && !fits_copy(of_snapshots_); }
 
-  // What shard copies and buffers leave.
+  // These two share what shard copies and buffers leave.
   int64_t cache_capacity() const;
+  int64_t most_page_tables() const;
 
  private:
   int64_t buffers() const;
   int64_t least_cache() const;
+  int64_t left_over() const;
   int64_t load() const;
   Rationing rationing_at(int64_t load) const;
   uint64_t largest_quota_at(int64_t load, SpaceTag space) const;

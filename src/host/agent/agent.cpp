@@ -41,7 +41,7 @@ Agent::Agent(os::EventLoop& loop, const Config& config, const node::Options& opt
       pager_(loop, run_dir_),
       node_(options, loop.clock(), transport_, disk_, pager_.memory(), *this),
       broadcast_(node_, loop.clock(), std::bind_front(&Diagnosis::answer, &diagnosis_)),
-      memory_watch_(loop, node_, config.memory),
+      memory_watch_(loop, node_, pager_, config.memory),
       council_names_(node_, std::move(names)) {
   if (council_names_.first_unknown() != nullptr) join_by_ = loop.clock().now() + kJoiningPatience;
   std::filesystem::remove(run_dir_ / admin::kDrainedFile);

@@ -20,6 +20,7 @@
 #include "agent/metrics.h"
 #include "agent/watchdog.h"
 #include "os/scheduling.h"
+#include "transport/fast_gcm.h"
 
 namespace keyspan::agent {
 namespace {
@@ -91,6 +92,7 @@ int serve(const Config& config, bool is_installed) {
   node::Options options = node_options(config, &names);
   options.identity.shut_down_as = read_shutdown_note(config.data_dir);
   warden::check_machine();
+  transport::cipher_routines();
   raise_descriptor_limit();
   os::must(os::Scheduling::of_agent().apply(), "cannot raise the agent's priority");
   std::signal(SIGPIPE, SIG_IGN);

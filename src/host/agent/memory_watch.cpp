@@ -22,11 +22,13 @@ constexpr int64_t kLeastReserve = 128 << 20;
 
 }  // namespace
 
-MemoryWatch::MemoryWatch(os::EventLoop& loop, node::Node& node, int64_t configured)
+MemoryWatch::MemoryWatch(os::EventLoop& loop, node::Node& node, pager::Pager& pager, int64_t configured)
     : loop_(loop),
       node_(node),
+      pager_(pager),
       configured_(configured),
       statm_(os::must(open("/proc/self/statm", O_RDONLY | O_CLOEXEC), "cannot watch the agent's memory")),
+      cgroup_limit_(os::cgroup_limit()),
       reading_{.limit = read_limit()},
       worker_(loop, 1) {
   spdlog::info("memory budget: {} MB", reading_.limit >> 20);
@@ -61,6 +63,11 @@ void MemoryWatch::poll(Time now) {
     if (reserve && !reading_.last_reserve) spdlog::warn("the kernel refuses this agent more memory");
     reading_.last_reserve = reserve;
   }
+  // Only a cgroup charges the agent for its programs' page tables, so they first take what that allows beyond
+  // the budget.
+  const int64_t beyond = std::max<int64_t>(cgroup_limit_ - reading_.limit, 0);
+  const int64_t tables = pager_.limit_page_tables(beyond + node_.admission().budget().most_page_tables());
+  reading_.page_tables = std::max<int64_t>(tables - beyond, 0);
   node_.on_memory_reading(reading_);
   if (now >= review_at_) review(now);
 }
@@ -80,16 +87,16 @@ void MemoryWatch::review(Time now) {
 
   const bool refused = reading_.last_reserve.has_value();
   const bool trim = refused || reading_.heap - reading_.idle - budget.used() > reading_.limit / 8;
-  const auto limit = std::make_shared<int64_t>();
+  const auto limits = std::make_shared<std::pair<int64_t, int64_t>>();
   review_at_ = kNever;
   worker_.run(
-      [this, refused, trim, limit] {
+      [this, refused, trim, limits] {
         if (refused) unmap_released_blocks();
         if (trim) malloc_trim(0);
-        *limit = read_limit();
+        *limits = {read_limit(), os::cgroup_limit()};
       },
-      [this, limit, next = now + kReviewPeriod] {
-        reading_.limit = *limit;
+      [this, limits, next = now + kReviewPeriod] {
+        std::tie(reading_.limit, cgroup_limit_) = *limits;
         review_at_ = next;
       });
 }

@@ -3,6 +3,7 @@
 #include "node/node.h"
 #include "os/memory_reserve.h"
 #include "os/workers.h"
+#include "pager/pager.h"
 
 namespace keyspan::agent {
 
@@ -10,7 +11,7 @@ namespace keyspan::agent {
 class MemoryWatch {
  public:
   // `configured` is the `memory_mb` setting in bytes, or 0.
-  MemoryWatch(os::EventLoop& loop, node::Node& node, int64_t configured);
+  MemoryWatch(os::EventLoop& loop, node::Node& node, pager::Pager& pager, int64_t configured);
 
   // Needs no deadline: memory changes only while the loop turns, and that is at least once a second.
   void poll(Time now);
@@ -27,9 +28,11 @@ class MemoryWatch {
 
   const os::EventLoop& loop_;
   node::Node& node_;
+  pager::Pager& pager_;
   const int64_t configured_;
   const os::Fd statm_;
   os::MemoryReserve reserve_;
+  int64_t cgroup_limit_;
   int64_t mapped_pages_ = 0;
   Time replenish_at_ = Time::min();  // or sooner, if those change
   replication::MemoryReading reading_;

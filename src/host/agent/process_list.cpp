@@ -28,7 +28,8 @@ Broadcast::Json list_processes(const warden::Warden& warden, const Spreader& spr
     const bool is_witness = spreader.is_stand_in(parent) && !guests_parents.contains(pid);
     if (text.empty() || programs::is_relay(text) || is_witness) continue;
     const absl::StatusOr<warden::KeySpace> space = warden.space_tags().space_of(warden.node_proc(), pid);
-    if (absl::IsNotFound(space.status()) || stat.state() == 'Z') continue;
+    // The state is only the first thread's, which may end before the others.
+    if (absl::IsNotFound(space.status()) || (stat.state() == 'Z' && stat.number(Stat::Threads) < 2)) continue;
     found.push_back(
         {{"pid", pid},
          {"parent", parent},

@@ -66,23 +66,29 @@ std::string fill_gap(std::span<char> segment, size_t offset, bool wants_saved, G
   return bytes.substr(0, segment.size() - offset);
 }
 
+// Only the kernel's EFAULT shows a lost page, and a file such as /dev/null reads nothing. So the pages pass
+// through a pipe of our own, which also keeps a stalled file from holding any.
 Gaps write_segment(std::span<char> segment, int file, bool wants_saved) {
+  std::array<int, 2> ends{};
+  os::must(pipe2(ends.data(), O_NONBLOCK), "cannot make a pipe");
+  const os::Fd out(ends[0]);
+  const os::Fd in(ends[1]);
   Gaps gaps;
-  std::string filling;  // of the gap at `done`
-  for (size_t done = 0; done < segment.size();) {
+  std::string bytes;
+  for (size_t done = 0; done < segment.size(); done += bytes.size()) {
     const size_t left = segment.size() - done;
-    ssize_t written =
-        filling.empty() ? write(file, &segment[done], left) : write(file, filling.data(), filling.size());
-    if (written < 0 && errno == EFAULT) {
-      // A long write may fail for a later page than its first.
-      written = write(file, &segment[done], std::min(left, kPageSize - done % kPageSize));
-      if (written < 0 && errno == EFAULT) {
-        filling = fill_gap(segment, done - done % kPageSize, wants_saved, gaps).substr(done % kPageSize);
-        continue;
-      }
+    ssize_t size = write(in.get(), &segment[done], left);
+    // A long write may fail for a later page than its first.
+    if (size < 0 && errno == EFAULT)
+      size = write(in.get(), &segment[done], std::min(left, kPageSize - done % kPageSize));
+    if (size < 0 && errno == EFAULT) {
+      bytes = fill_gap(segment, done - done % kPageSize, wants_saved, gaps).substr(done % kPageSize);
+    } else {
+      bytes.resize(os::must(size, "cannot read the segment"));
+      os::must(read(out.get(), bytes.data(), bytes.size()), "cannot read the segment");
     }
-    done += os::must(written, "cannot write the dump");
-    filling.erase(0, written);
+    for (std::string_view rest = bytes; !rest.empty();)
+      rest.remove_prefix(os::must(write(file, rest.data(), rest.size()), "cannot write the dump"));
   }
   return gaps;
 }

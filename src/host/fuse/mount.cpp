@@ -41,7 +41,7 @@ void File::on_flush(Request request) { mount_.answer_flush(request.id); }
 
 Mount::Mount(os::EventLoop& loop, Purpose purpose) : purpose_(purpose), device_(open_device()) {
   root_ = mount_on(device(), purpose == Purpose::Listings);
-  watch_ = loop.watch(device(), EPOLLIN, [this](uint32_t) { serve(); });
+  watch_ = loop.watch(device(), EPOLLIN, [this, &loop](uint32_t) { serve(Slice(loop.clock())); });
   serve();  // the kernel's greeting
 }
 
@@ -50,13 +50,14 @@ void Mount::disconnect() {
   device_ = {};
 }
 
-void Mount::serve() {
+void Mount::serve(std::optional<Slice> slice) {
   std::array<std::byte, FUSE_MIN_READ_BUFFER> buffer;
   for (int i = 0; i < kRequestsPerTurn; ++i) {
     const ssize_t size = read(device(), buffer.data(), buffer.size());
     if (size < 0 && errno == EAGAIN) return;
     const std::span request = std::span(buffer).first(os::must(size, "cannot read from /dev/fuse"));
     take(parse<fuse_in_header>(request), request.subspan(sizeof(fuse_in_header)));
+    if (slice && slice->is_over()) return;
   }
 }
 

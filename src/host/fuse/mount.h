@@ -7,10 +7,12 @@
 #include <sys/uio.h>
 
 #include <functional>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "base/slice.h"
 #include "os/event_loop.h"
 
 namespace keyspan::fuse {
@@ -80,8 +82,8 @@ class Mount {
   // Closes the device. Later answers are dropped.
   void disconnect();
 
-  // Takes waiting requests, in order and up to a bound. The loop calls it. Not for a File's methods.
-  void serve();
+  // Takes waiting requests, in order and up to a bound or the end of a slice. Not for a File's methods.
+  void serve(std::optional<Slice> slice = std::nullopt);
 
   // Runs `work` on another thread, and serves until it ends. Throws what it throws.
   void serve_during(const std::function<void()>& work);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "listings/text.h"
+#include "os/pidfd.h"
 #include "programs/proc.h"
 #include "programs/user_namespace.h"
 
@@ -16,8 +17,8 @@ ListingFile::ListingFile(fuse::Mount& mount, std::string name, sysv::Kind kind, 
       walk_(caller, kind) {}
 
 void ListingFile::on_read(fuse::Request request, uint64_t offset, uint32_t size) {
-  const auto kept = texts_.find(request.handle);
-  if (offset != 0 && kept != texts_.end()) return answer({request, offset, size}, *kept->second);
+  const auto kept = files_.find(request.handle);
+  if (offset != 0 && kept != files_.end()) return answer({request, offset, size}, kept->second);
   const absl::StatusOr<sysv::KeySpaceId> space = space_of_(request.thread);
   if (!space.ok()) return mount().fail(request.id, EACCES);
   unanswered_.emplace(request.id, request.thread);
@@ -25,9 +26,7 @@ void ListingFile::on_read(fuse::Request request, uint64_t offset, uint32_t size)
   start_walk();
 }
 
-void ListingFile::on_release(fuse::Handle handle) {
-  if (const auto kept = texts_.extract(handle)) kept_bytes_ -= kept.mapped()->lines.size();
-}
+void ListingFile::on_release(fuse::Handle handle) { files_.erase(handle); }
 
 void ListingFile::on_interrupt(fuse::RequestId request) {
   if (unanswered_.contains(request)) signalled_.insert(request);
@@ -58,11 +57,10 @@ void ListingFile::start_walk() {
   std::ranges::copy_if(waiting_, std::back_inserter(reads), is_alike);
   std::erase_if(waiting_, is_alike);
   walk_.start(first.space, [this, reads = std::move(reads)](const Walk::Findings& findings) {
-    const auto text = std::make_shared<const Text>(write_out(findings, reads.front()));
+    const auto text = keep(write_out(findings, reads.front()));
     for (const Read& read : reads) {
       if (!claim(read.request.id)) continue;
-      keep(read.request.handle, text);
-      answer(read, *text);
+      answer(read, files_[read.request.handle] = {text});
     }
     start_walk();
   });
@@ -80,18 +78,34 @@ ListingFile::Text ListingFile::write_out(const Walk::Findings& findings, const R
   return text;
 }
 
-void ListingFile::keep(fuse::Handle handle, std::shared_ptr<const Text> text) {
-  on_release(handle);
-  kept_bytes_ += text->lines.size();
+std::shared_ptr<const ListingFile::Text> ListingFile::keep(Text text) {
+  if (auto latest = latest_.lock(); latest && *latest == text) return latest;
+  kept_bytes_ += text.lines.size();
   const auto dropped = std::make_shared<const Text>("", ENOMEM);
-  for (auto kept = texts_.begin(); kept != texts_.end() && kept_bytes_ > kMaxKeptBytes; ++kept)
-    kept_bytes_ -= std::exchange(kept->second, dropped)->lines.size();
-  texts_[handle] = std::move(text);
+  for (auto kept = files_.begin(); kept != files_.end() && kept_bytes_ > kMaxKeptBytes; ++kept)
+    kept->second.text = dropped;
+  std::shared_ptr<const Text> counted(new Text(std::move(text)), [this](const Text* old) {
+    kept_bytes_ -= old->lines.size();
+    delete old;
+  });
+  latest_ = counted;
+  return counted;
 }
 
-void ListingFile::answer(const Read& read, const Text& text) {
+// `ipcs` ignores errors, and reads until the file's end. So an error comes once, and with a message.
+void ListingFile::answer(const Read& read, OpenFile& file) {
+  const Text& text = *file.text;
   const auto rest = std::as_bytes(std::span(text.lines)).subspan(std::min(read.offset, text.lines.size()));
-  if (rest.empty() && text.error != 0) return mount().fail(read.request.id, text.error);
+  if (rest.empty() && text.error != 0 && !std::exchange(file.has_failed, true)) {
+    if (const auto reader = programs::proc::status(read.request.thread)) {
+      os::tell_briefly(
+          os::Fd(os::open_pidfd(reader->host_pid)).get(),
+          text.error == ENOMEM
+              ? "this listing of /proc/sysvipc is incomplete, since too many others are open; try again"
+              : "this listing of /proc/sysvipc is incomplete; see `keyspan status`");
+    }
+    return mount().fail(read.request.id, text.error);
+  }
   mount().answer_read(read.request.id, rest.first(std::min<size_t>(read.size, rest.size())));
 }
 

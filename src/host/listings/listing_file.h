@@ -27,7 +27,7 @@ class ListingFile final : public fuse::File {
   bool has_signalled_readers() const { return !signalled_.empty(); }
 
  private:
-  // Beyond this the texts of the oldest open files go, and those give ENOMEM until they are rewound.
+  // Beyond this the texts of the oldest open files go, and those end in ENOMEM unless they are rewound.
   static constexpr size_t kMaxKeptBytes = 64 << 20;
 
   struct Read {
@@ -40,23 +40,31 @@ class ListingFile final : public fuse::File {
 
   struct Text {
     std::string lines;
-    int error = 0;  // given in place of the file's end
+    int error = 0;  // given before the file's end
+
+    bool operator==(const Text&) const = default;
+  };
+
+  struct OpenFile {
+    std::shared_ptr<const Text> text;
+    bool has_failed = false;
   };
 
   bool claim(fuse::RequestId request);  // false if it has had its answer
   void start_walk();
   Text write_out(const Walk::Findings& findings, const Read& read) const;
-  void keep(fuse::Handle handle, std::shared_ptr<const Text> text);
-  void answer(const Read& read, const Text& text);
+  std::shared_ptr<const Text> keep(Text text);
+  void answer(const Read& read, OpenFile& file);
 
   const sysv::Kind kind_;
   const programs::SpaceFinder space_of_;
   Walk walk_;
   std::deque<Read> waiting_;  // for a walk that has yet to start; at most one for each thread
-  std::map<fuse::Handle, std::shared_ptr<const Text>> texts_;
+  size_t kept_bytes_ = 0;     // each text counts once, for as long as it lasts
+  std::weak_ptr<const Text> latest_;
+  std::map<fuse::Handle, OpenFile> files_;
   std::map<fuse::RequestId, pid_t> unanswered_;
   std::set<fuse::RequestId> signalled_;  // among those
-  size_t kept_bytes_ = 0;
 };
 
 }  // namespace keyspan::listings

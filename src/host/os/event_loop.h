@@ -5,6 +5,8 @@
 
 #include <functional>
 #include <memory>
+#include <span>
+#include <typeinfo>
 #include <vector>
 
 #include "base/time.h"
@@ -34,7 +36,8 @@ class Task {
   virtual void awake() {}
 };
 
-// The agent's one thread. A turn runs the handlers of ready descriptors, then each task in the order added.
+// The agent's one thread. A turn runs the handlers of ready descriptors, each kind for one Slice, then each
+// task in the order added.
 class EventLoop {
  public:
   using Handler = std::function<void(uint32_t events)>;
@@ -60,6 +63,10 @@ class EventLoop {
   // `events` are epoll's, level-triggered unless they include EPOLLET.
   [[nodiscard]] Watch watch(int fd, uint32_t events, Handler handler);
 
+  // For the council's datagrams, which must not queue behind thousands of programs' descriptors. The handler
+  // also runs, ready or not, in each turn that leaves some of those for later. At most one may exist.
+  [[nodiscard]] Watch watch_first(int fd, Handler handler);
+
   // Tasks may be added and removed during a turn.
   void add(Task& task) { tasks_.push_back(&task); }
   void remove(Task& task);
@@ -84,15 +91,24 @@ class EventLoop {
   const Clock& clock() const { return clock_; }
 
  private:
+  struct Watched {
+    std::shared_ptr<Handler> handler;
+    bool comes_again = false;  // if its event is passed over
+  };
+
   bool wait(Time deadline, bool asleep);
+  bool handle(std::span<const epoll_event> events);
   void note_sleep(Time began);
   bool poll_tasks();
   Time prepare_to_sleep(Task& output);
 
   SystemClock clock_;
   Fd epoll_;
-  absl::flat_hash_map<uint64_t, std::shared_ptr<Handler>> handlers_;
+  absl::flat_hash_map<uint64_t, Watched> handlers_;
+  absl::flat_hash_map<const std::type_info*, Duration> spent_;  // in this turn, by the handlers' type
   uint64_t last_watch_ = 0;
+  uint64_t first_watch_ = 0;
+  size_t passed_over_ = 0;    // where the last turn's slice ended among its events
   std::vector<Task*> tasks_;  // null where one was removed during this turn
   SpareCores spare_cores_{clock_};
   Time turn_time_ = clock_.now();

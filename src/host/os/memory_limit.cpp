@@ -36,6 +36,8 @@ int64_t machine_limit(const fs::path& root) {
   return limit;
 }
 
+}  // namespace
+
 // Lines are ID:CONTROLLERS:PATH, and those of version 2 name no controller. Every ancestor's limit binds.
 int64_t cgroup_limit(const fs::path& root) {
   int64_t limit = kUnlimited;
@@ -54,8 +56,6 @@ int64_t cgroup_limit(const fs::path& root) {
   }
   return limit;
 }
-
-}  // namespace
 
 int64_t memory_limit(double share, const fs::path& root) {
   return std::min(cgroup_limit(root), static_cast<int64_t>(static_cast<double>(machine_limit(root)) * share));

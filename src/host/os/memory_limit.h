@@ -10,4 +10,7 @@ namespace keyspan::os {
 // rlimits). Tests pass a `root` of their own.
 int64_t memory_limit(double share, const std::filesystem::path& root = "/");
 
+// The first of those alone.
+int64_t cgroup_limit(const std::filesystem::path& root = "/");
+
 }  // namespace keyspan::os

@@ -40,7 +40,8 @@ struct Pager::Parts final : os::Task {
       futexes.sweep();
     }
     spaces.poll();
-    segments.send_sums();
+    if (!spaces.has_exits_left())
+      segments.send_sums();  // so a crowd's detaches make one call for each segment
     bool worked = segments.detach_unused();
     worked |= memory.poll();
     worked |= futexes.poll();
@@ -91,6 +92,11 @@ bool Pager::let_go(int32_t pid) {
          parts_->spaces.excuse(parts_->wiring.server->process_with(pid));
 }
 
+int64_t Pager::limit_page_tables(int64_t most) {
+  parts_->spaces.limit_tables(most);
+  return parts_->spaces.table_bytes();
+}
+
 void Pager::begin(programs::Server& server, sysv::Caller& caller) {
   KS_CHECK(parts_->wiring.cache != nullptr && parts_->wiring.server == nullptr);
   parts_->wiring.server = &server;
@@ -101,6 +107,8 @@ void Pager::begin(programs::Server& server, sysv::Caller& caller) {
 
 void Pager::observe_waits(programs::WaitObserver* observer) { parts_->wiring.waits = observer; }
 void Pager::visit_threads(programs::WaitVisitor visit) { parts_->memory.visit_threads(visit); }
+
+void Pager::visit_sleepers(programs::SleeperVisitor visit) { parts_->futexes.visit_sleepers(visit); }
 
 void Pager::end() {
   if (parts_->wiring.server == nullptr) return;

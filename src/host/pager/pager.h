@@ -50,9 +50,16 @@ class Pager {
   // the process's files close. Its undo and detaches still wait. False if it waits for no such page.
   bool let_go(int32_t pid);
 
+  // Kills processes until the page tables that the agent has made for the others take at most `most` bytes.
+  // Returns what all take now.
+  int64_t limit_page_tables(int64_t most);
+
   // As programs::Server's, for faults.
   void observe_waits(programs::WaitObserver* observer);
   void visit_threads(programs::WaitVisitor visit);
+
+  // The threads that sleep on a futex in a segment now.
+  void visit_sleepers(programs::SleeperVisitor visit);
 
   // The incarnation's programs are all dead. Forgets them, but keeps the pages, which the cache may hand
   // back.

@@ -14,6 +14,7 @@ bool Profiler::record(uint32_t asker, Duration length, Done done) {
   const auto asker_of = [](const Open& open) { return open.recording.asker(); };
   if (std::ranges::count(open_, asker, asker_of) >= kMostPerUser) return false;
   const Time now = loop_.clock().now();
+  look_at_locks(now);
   open_.push_back(
       {{asker, now, directory_, stacks_}, now + std::min(length, kLongestWindow), std::move(done)});
   add_threads(open_.back().recording, now);
@@ -35,6 +36,27 @@ void Profiler::add_threads(Recording& recording, Time now) {
   pager_.visit_threads(add);
 }
 
+// The agent is not told when a futex wait begins or ends. Only the time between two looks that find a thread
+// in the same sleep counts, so it overlaps no other wait.
+void Profiler::look_at_locks(Time now) {
+  constexpr Duration kShortestRest = 20ms;
+  constexpr int kRestForWork = 20;
+  const auto before = std::exchange(sleeps_, {});
+  pager_.visit_sleepers([&](programs::Wait wait, uint64_t number) {
+    const std::pair thread(wait.host_pid, wait.tid);
+    const auto last = before.find(thread);
+    const bool is_same = last != before.end() && last->second.number == number;
+    sleeps_[thread] = {number, !is_same && observing_};
+    if (!is_same) return;
+    wait.since = last_look_;
+    wait.continues = !last->second.is_new;
+    for (Open& open : open_) open.recording.add(wait, now);
+  });
+  last_look_ = now;
+  next_look_ =
+      now + std::clamp<Duration>((loop_.clock().now() - now) * kRestForWork, kShortestRest, kLongestWindow);
+}
+
 void Profiler::on_wait_end(const programs::Wait& wait) {
   const Time now = loop_.clock().now();
   for (Open& open : open_) open.recording.add(wait, now);
@@ -43,6 +65,7 @@ void Profiler::on_wait_end(const programs::Wait& wait) {
 bool Profiler::poll() {
   const Time now = loop_.clock().now();
   const auto due = std::ranges::find_if(open_, [&](const Open& open) { return open.end <= now; });
+  if (due != open_.end() || now >= next_look_) look_at_locks(now);
   if (due == open_.end()) return false;
   Open ended = std::move(*due);
   open_.erase(due);
@@ -54,7 +77,7 @@ bool Profiler::poll() {
 }
 
 Time Profiler::prepare_to_sleep() {
-  Time next = kNever;
+  Time next = next_look_;
   for (const Open& open : open_) next = std::min(next, open.end);
   return next;
 }

@@ -32,12 +32,18 @@ class Profiler final : programs::WaitObserver, os::Task {
     Done done;
   };
 
+  struct Sleep {
+    uint64_t number = 0;  // among its thread's
+    bool is_new = false;
+  };
+
   void on_wait_end(const programs::Wait& wait) override;
   bool poll() override;
   Time prepare_to_sleep() override;
 
   void observe(bool on);
   void add_threads(Recording& recording, Time now);
+  void look_at_locks(Time now);
 
   os::EventLoop& loop_;
   programs::Server& server_;
@@ -45,6 +51,9 @@ class Profiler final : programs::WaitObserver, os::Task {
   const Directory directory_;
   StackReader stacks_;
   std::list<Open> open_;
+  absl::flat_hash_map<std::pair<pid_t, int32_t>, Sleep> sleeps_;  // at the last look, by host pid and tid
+  Time last_look_;
+  Time next_look_;
   bool observing_ = false;
 };
 

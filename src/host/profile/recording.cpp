@@ -69,7 +69,7 @@ void Recording::add(const programs::Wait& wait, Time now) {
   Tally& tally = entry->second;
   tally.least = std::min(tally.least, wait.which);
   tally.most = std::max(tally.most, wait.which);
-  tally.count += wait.since >= start_ ? 1 : 0;
+  tally.count += wait.since >= start_ && !wait.continues ? 1 : 0;
   tally.seconds += seconds;
   if (wait.saved_by != programs::SavedBy::Nothing) count_rewrite(watched, wait, seconds);
 

@@ -1,11 +1,13 @@
 #include "programs/credentials.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <elf.h>
 #include <linux/capability.h>
 
 #include <algorithm>
 
 #include "abi/image_secret.h"
+#include "os/bounded_call.h"
 #include "os/proc.h"
 
 namespace keyspan::programs {
@@ -13,13 +15,20 @@ namespace {
 
 constexpr int kPeerPidfd = 77;  // SO_PEERPIDFD, since Linux 6.5
 
-bool is_proof_of_exec(pid_t host_tid, uint64_t image) {
-  ImageSecret secret;
-  const std::optional<uint64_t> address = os::auxiliary_value(host_tid, AT_RANDOM);
-  return address &&
-         pread(os::open_proc(host_tid, "mem").get(), &secret, sizeof(secret), static_cast<off_t>(*address)) ==
-             sizeof(secret) &&
-         secret.image() == image;
+constexpr Duration kTimeToRead = 50ms;
+
+// The process chooses the address, so the read may wait for ever. It then has no proof.
+bool is_proof_of_exec(pid_t host_tid, uid_t user, uint64_t image) {
+  static absl::flat_hash_map<uid_t, os::BoundedCaller> readers;
+  const auto check = [host_tid, image] {
+    ImageSecret secret;
+    const std::optional<uint64_t> address = os::auxiliary_value(host_tid, AT_RANDOM);
+    return address &&
+           pread(os::open_proc(host_tid, "mem").get(), &secret, sizeof(secret),
+                 static_cast<off_t>(*address)) == sizeof(secret) &&
+           secret.image() == image;
+  };
+  return readers[user](check, kTimeToRead).value_or(false);
 }
 
 }  // namespace
@@ -80,7 +89,7 @@ Rights rights_of(pid_t host_tid, const proc::Status& status, const Peer& peer, u
   proc::Status then = status;
   const bool has_more = status.capabilities != 0 || status.real_uid != peer.ids.uid;
   if (peer.ids.uid != 0 && has_more && proc::gained_privileges(host_tid) &&
-      !is_proof_of_exec(host_tid, image)) {
+      !is_proof_of_exec(host_tid, peer.ids.uid, image)) {
     then.capabilities = 0;
     then.real_uid = then.fs_uid = peer.ids.uid;
   }

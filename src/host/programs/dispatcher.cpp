@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "abi/marshal.h"
+#include "base/slice.h"
 #include "os/pidfd.h"
 #include "os/proc.h"
 #include "programs/request.h"
@@ -139,8 +140,13 @@ void Dispatcher::take_arrivals(Time now) {
     lives_.notice_deaths();
     greet_newcomers_();
   }
+  const Slice slice(clock_);
   for (size_t i = 0; i < count; ++i) {
-    if (take(Ioctl(arrivals_[i]), now)) arrivals_[i] = {};
+    if (!take(Ioctl(arrivals_[i]), now)) continue;
+    arrivals_[i] = {};
+    if (!slice.is_over()) continue;
+    has_new_arrivals_ = true;
+    break;
   }
   std::erase_if(arrivals_, [](const Ioctl& ioctl) { return ioctl.request == 0; });
 }

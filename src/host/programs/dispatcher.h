@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "programs/lives.h"
 #include "programs/output_copier.h"
 #include "programs/precedence.h"
@@ -139,7 +141,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   absl::btree_map<Key, std::pair<int32_t, sysv::CallId>> transits_;
   std::vector<Ioctl> arrivals_;  // not yet started, in the kernel's order
   bool has_new_arrivals_ = false;
-  std::vector<pid_t> woken_;  // host tids of threads to review
+  std::deque<pid_t> woken_;  // host tids of threads to review
   Precedence precedence_;
   absl::btree_map<uint64_t, SleepCheck> sleep_checks_;
   OutputCopier copier_;

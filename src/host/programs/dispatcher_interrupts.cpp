@@ -1,6 +1,7 @@
 // What becomes of a call whose thread is woken as by a signal. The interrupt follows the call home, and ends
 // it only if it sleeps there. See journal/decisions/held-calls.md.
 
+#include "base/slice.h"
 #include "programs/dispatcher.h"
 
 namespace keyspan::programs {
@@ -21,10 +22,10 @@ bool may_die_of_timer(pid_t host_tid) {
   return false;
 }
 
-bool is_target(int32_t target, const Process& process, const Thread* sender) {
-  if (target == 0) return sender != nullptr && getpgid(process.host_pid) == getpgid(sender->process.host_pid);
-  const std::optional<proc::Status> status = proc::status(process.host_pid);
-  return status && -status->group == target;
+// As the agent numbers it, or 0. The neighbour is any process of the node.
+pid_t host_group_of(int32_t target, const Process& neighbour, const Thread* sender) {
+  if (target != 0) return find_host_group(neighbour.host_pid, -target);
+  return sender != nullptr ? getpgid(sender->process.host_pid) : 0;
 }
 
 }  // namespace
@@ -59,8 +60,13 @@ Disturbance Dispatcher::disturbance_of(const Thread& thread) const {
 }
 
 void Dispatcher::review_woken() {
-  for (const pid_t host_tid : std::exchange(woken_, {})) {
-    if (Thread* thread = thread_table_.find_by_host_tid(host_tid)) review(*thread);
+  if (woken_.empty()) return;
+  const Slice slice(clock_);
+  for (size_t left = woken_.size(); left > 0; --left) {
+    Thread* thread = thread_table_.find_by_host_tid(woken_.front());
+    woken_.pop_front();
+    if (thread != nullptr) review(*thread);
+    if (slice.is_over()) return;
   }
 }
 
@@ -176,8 +182,10 @@ void Dispatcher::settle_signalled(int32_t target, const Thread* sender, std::fun
   if (const Process* process = lives_.find_by_pid(target)) {
     for (const Key& key : thread_table_.threads_of(process->id)) settle(*thread_table_.find(key));
   } else if (target <= 0) {
+    pid_t group = 0;
     for (const auto& [id, thread] : calls_) {
-      if (is_target(target, thread->process, sender)) settle(*thread);
+      if (group <= 0) group = host_group_of(target, thread->process, sender);
+      if (group > 0 && getpgid(thread->process.host_pid) == group) settle(*thread);
     }
   }
 }

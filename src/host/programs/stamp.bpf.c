@@ -168,7 +168,8 @@ SEC("raw_tp/none") int translate(void* unused) {
   const struct pid* own = own_pid();
   const struct pid* found = find_pid(find_pid(own, call.thread), call.inner);
   const struct upid* number = number_at(found, BPF_CORE_READ(own, level));
-  call.outer = found != NULL && BPF_CORE_READ(found, tasks[0].first) != NULL ? BPF_CORE_READ(number, nr) : 0;
+  call.outer_group = found != NULL ? BPF_CORE_READ(number, nr) : 0;
+  call.outer = BPF_CORE_READ(found, tasks[0].first) != NULL ? call.outer_group : 0;
   return 0;
 }
 

@@ -40,6 +40,11 @@ pid_t find_host_thread(pid_t neighbour, pid_t tid) {
   return static_cast<pid_t>(probe().call->outer);
 }
 
+pid_t find_host_group(pid_t neighbour, pid_t group) {
+  find_host_thread(neighbour, group);
+  return static_cast<pid_t>(probe().call->outer_group);
+}
+
 pid_t find_last_child(pid_t host_tid) {
   probe().call->thread = host_tid;
   bpf::Object::run(probe().find_last_child);

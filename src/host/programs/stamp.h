@@ -11,6 +11,9 @@ namespace keyspan::programs {
 // The agent's id for the thread that is `tid` in the pid namespace of the process `neighbour`, or 0.
 pid_t find_host_thread(pid_t neighbour, pid_t tid);
 
+// The same for a process group, whose leader may have gone.
+pid_t find_host_group(pid_t neighbour, pid_t group);
+
 // The thread's newest child, or 0. /proc would list all the others first. If a child is being reaped, the
 // answer may be any number.
 pid_t find_last_child(pid_t host_tid);

@@ -12,4 +12,5 @@ struct StampCall {
   __s64 until_alarm;    // in nanoseconds; negative if the last one that was set is past
   __u32 inner;          // an id in that thread's pid namespace
   __u32 outer;          // the agent's for the same thread, or 0
+  __u32 outer_group;    // the same, even if only a group has that id now
 };

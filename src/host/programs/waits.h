@@ -17,6 +17,7 @@ enum class Cause : uint8_t {
   Take,  // a semop that lowers a semaphore
   Zero,
   Post,
+  Lock,  // a futex in a segment, or a named semaphore
   Receive,
   Send,
   Save,  // a call, until the node's writes are saved
@@ -39,9 +40,13 @@ struct Wait {
   bool may_write = false;  // to the page
   CallSite site;           // zeros for a fault
   SavedBy saved_by = SavedBy::Nothing;
+  bool continues = false;  // a wait that began before `since`
 };
 
 using WaitVisitor = absl::FunctionRef<void(const Wait&)>;
+
+// Also gets how many sleeps the thread has ever begun.
+using SleeperVisitor = absl::FunctionRef<void(Wait, uint64_t sleeps)>;
 
 class WaitObserver {
  public:

@@ -46,7 +46,7 @@ Datagrams::Datagrams(os::EventLoop& loop, const Address& self, const ClusterKey&
       control_(self, kControlBuffer),
       data_packets_(self, kDataPacketBuffer) {
   steer_by_topic(control_.fd);
-  control_.watch = loop.watch(control_.fd.get(), EPOLLIN, [this](uint32_t) { receive_control(); });
+  control_.watch = loop.watch_first(control_.fd.get(), [this](uint32_t) { receive_control(); });
   data_packets_.watch =
       loop.watch(data_packets_.fd.get(), EPOLLIN, [this](uint32_t) { receive_data_packets(); });
 }

@@ -9,6 +9,8 @@
 
 #include <algorithm>
 #include <array>
+#include <stdexcept>
+#include <string>
 #include <utility>
 
 #include "base/check.h"
@@ -156,6 +158,13 @@ IMB_MGR* cipher_routines() {
     IMB_MGR* manager = alloc_mb_mgr(0);
     KS_CHECK(manager != nullptr);
     init_mb_mgr_auto(manager, nullptr);
+    if (const int error = imb_get_errno(manager)) {
+      free_mb_mgr(manager);
+      throw std::runtime_error(
+          std::string("the ciphers need a processor with AES-NI, PCLMULQDQ and SSE4.2; give a virtual "
+                      "machine its host's processor model. libipsec-mb says: ") +
+          imb_get_strerror(error));
+    }
     return manager;
   }();
   return only;

@@ -6,7 +6,8 @@ struct IMB_MGR;
 
 namespace keyspan::transport {
 
-// libipsec-mb's functions for this processor. Only that table is used, so threads may share it.
+// libipsec-mb's functions for this processor. Only that table is used, so threads may share it. Throws
+// if it has none.
 IMB_MGR* cipher_routines();
 
 // OpenSSL before 3.1 does not use the processor's vector AES instructions, which cipher pages four times as

@@ -10,6 +10,7 @@
 
 #include "base/time.h"
 #include "model/cluster_map.h"
+#include "warden/stray_search.h"
 
 namespace keyspan::warden {
 
@@ -36,6 +37,7 @@ struct Control {
   int pid_cursor = -1;      // /proc/sys/kernel/ns_last_pid
   int gate_folder = -1;     // see exit_gate.h
   std::array<char, 32> group_name{};
+  StraySearch stray_search;
 
   // Set by the others as they start, or give up.
   int init = -1;                      // a pidfd
@@ -52,6 +54,7 @@ struct Control {
   std::atomic<uint32_t> runs = 0;          // how many `keyspan run` commands are inside
   std::atomic<uint32_t> restored_pid = 0;  // see Warden::pass_pids
   std::atomic<uint32_t> strays_killed = 0;
+  std::atomic<uint32_t> hiding_steps = 0;  // rises for as long as hide_freeze() gets anywhere
   std::atomic<uint32_t> thaws = 0;  // shows a freeze that began and ended between two of the agent's looks
 
   // The warden sets `frozen` before it reads a slot, and clears it after its last use of one. The agent

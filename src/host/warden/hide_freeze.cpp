@@ -19,6 +19,7 @@
 #include <utility>
 
 #include "abi/entry_protocol.h"
+#include "abi/slot.h"
 #include "os/event_loop.h"
 #include "os/pidfd.h"
 #include "os/ptrace.h"
@@ -32,7 +33,7 @@ namespace {
 
 constexpr int kCallStop = SIGTRAP | 0x80;
 
-// A sweeper that finishes no thread in this time is stuck, as on one that waits for a page inside a call.
+// A sweeper that takes no step in this time is stuck, as on one that waits for a page inside a call.
 constexpr auto kSweeperPatience = 20ms;
 
 // For finishers to attach, which an exec can hold up, and for tracers, which their users can stop.
@@ -43,7 +44,6 @@ class Threads {
  public:
   void add(pid_t thread) { bits_[thread] = true; }
   void remove(pid_t thread) { bits_[thread] = false; }
-  size_t size() const { return bits_.count(); }
 
   void for_each(auto visit) const {
     for (size_t id = bits_._Find_first(); id < bits_.size(); id = bits_._Find_next(id))
@@ -186,28 +186,46 @@ bool seize(pid_t thread) {
   return ptrace(PTRACE_SEIZE, thread, 0, 0) == 0 && ptrace(PTRACE_INTERRUPT, thread, 0, 0) == 0;
 }
 
+// Such a thread would not stop until its call had ended, and the shim deals with whatever that returns.
+bool is_in_keyspans_call(pid_t thread) {
+  bool found = false;
+  for_each_line(AT_FDCWD, ShortPath("/proc/", thread, "/syscall").c_str(), [&](std::string_view line) {
+    const auto take = [&](int base) {
+      uint64_t number = 0;
+      std::from_chars(line.begin(), line.end(), number, base);
+      line.remove_prefix(std::min(line.size(), line.find('x') + 1));
+      return number;
+    };
+    const uint64_t call = take(10);
+    take(16);  // the descriptor
+    const auto command = static_cast<uint32_t>(take(16));
+    found = call == SYS_ioctl && command == programs::ioctl_command(_IOC_NR(command), _IOC_SIZE(command));
+  });
+  return found;
+}
+
 // The sweeper's end releases the threads that it still holds.
-void sweep(Threads& threads) {
+void sweep(Threads& threads, std::atomic<uint32_t>& steps) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   size_t held = 0;
   threads.for_each([&](pid_t thread) {
-    if (!seize(thread)) return threads.remove(thread);
+    ++steps;
+    if (is_in_keyspans_call(thread) || !seize(thread)) return threads.remove(thread);
     ++held;
   });
   int status = 0;
   for (pid_t thread = 0; held > 0 && (thread = waitpid(-1, &status, __WALL)) > 0; --held) {
+    ++steps;
     if (!examine(thread, status)) threads.remove(thread);
   }
 }
 
-void run_sweeper(Threads& threads) {
+void run_sweeper(Threads& threads, std::atomic<uint32_t>& steps) {
   Children children;
-  size_t left = threads.size();
-  const pid_t sweeper = children.start([&] { sweep(threads); });
+  uint32_t seen = steps;
+  const pid_t sweeper = children.start([&] { sweep(threads, steps); });
   if (sweeper < 0) return;
-  // It finishes none until it has seized all.
-  children.await(ceil<std::chrono::milliseconds>(left * 50us));
-  while (!children.await(kSweeperPatience) && threads.size() < left) left = threads.size();
+  while (!children.await(kSweeperPatience) && steps != seen) seen = steps;
   // Its end has a limit too: a frozen FUSE server that has taken its request holds it until the thaw.
   const os::Fd process(os::open_pidfd(sweeper));
   kill(sweeper, SIGKILL);
@@ -229,7 +247,7 @@ void finish(pid_t thread) {
 
 }  // namespace
 
-void hide_freeze(const Control& control) {
+void hide_freeze(Control& control) {
   void* shared = mmap(nullptr, sizeof(Threads), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (shared == MAP_FAILED) return;
   Threads& threads = *new (shared) Threads;
@@ -244,10 +262,16 @@ void hide_freeze(const Control& control) {
   if (close_range(0, ~0U, CLOSE_RANGE_UNSHARE) != 0) return;
 
   Tracers tracers;
-  threads.for_each([&](pid_t thread) { tracers.alert_tracer_of(thread); });
-  run_sweeper(threads);
+  threads.for_each([&](pid_t thread) {
+    ++control.hiding_steps;
+    tracers.alert_tracer_of(thread);
+  });
+  run_sweeper(threads, control.hiding_steps);
   Children finishers;
-  threads.for_each([&](pid_t thread) { finishers.start([=] { finish(thread); }); });
+  threads.for_each([&](pid_t thread) {
+    ++control.hiding_steps;
+    finishers.start([=] { finish(thread); });
+  });
   finishers.await(kAttachPatience);
   tracers.await_all();
 }

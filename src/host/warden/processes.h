@@ -11,6 +11,7 @@
 
 #include <csignal>
 #include <initializer_list>
+#include <optional>
 
 #include "warden/control.h"
 
@@ -56,11 +57,11 @@ pid_t own_pid_max();
 
 // Makes the calls that a freeze interrupted go on after the thaw, which must wait until this has returned. No
 // program can hold it up for long. It closes its descriptors, so it needs a process of its own.
-void hide_freeze(const Control& control);
+void hide_freeze(Control& control);
 
 // Kills the programs that have left the node's cgroups, since a freeze misses them. Returns how many of
-// them were still running.
-uint32_t kill_strays(const Control& control);
+// them were still running, or nothing if it could not look.
+std::optional<uint32_t> kill_strays(const Control& control);
 
 // Whether any of the node's threads is in its exit, or has a SIGKILL that it cannot act on.
 bool has_dying_programs(const Control& control);

@@ -7,6 +7,7 @@
 
 #include <future>
 
+#include "os/proc.h"
 #include "os/start_thread.h"
 
 namespace keyspan::warden {
@@ -50,7 +51,13 @@ absl::StatusOr<KeySpace> SpaceTags::space_of(pid_t thread) const {
 }
 
 absl::StatusOr<KeySpace> SpaceTags::space_of(int proc, pid_t process) const {
-  return tags_.empty() ? KeySpace() : space_with(inode_at(proc, fmt::format("{}/ns/time", process)));
+  if (tags_.empty()) return KeySpace();
+  if (const ino_t inode = inode_at(proc, fmt::format("{}/ns/time", process))) return space_with(inode);
+  // The first thread may have ended before the others.
+  for (const pid_t thread : os::ids_in(proc, fmt::format("{}/task", process).c_str())) {
+    if (const ino_t inode = inode_at(proc, fmt::format("{}/ns/time", thread))) return space_with(inode);
+  }
+  return space_with(0);
 }
 
 absl::StatusOr<KeySpace> SpaceTags::space_with(ino_t inode) const {

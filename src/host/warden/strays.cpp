@@ -1,4 +1,5 @@
 #include <dirent.h>
+#include <sys/stat.h>
 
 #include <cstdlib>
 
@@ -30,29 +31,6 @@ bool any_task(int parent, const char* name, Visit visit) {
   return false;
 }
 
-bool is_stray(int thread, std::string_view group_name) {
-  bool stray = false;
-  for_each_line(thread, "cgroup", [&](std::string_view line) {
-    if (line.starts_with("0::")) stray = line.find(group_name) == std::string_view::npos;
-  });
-  return stray;
-}
-
-bool has_memory(int thread) {
-  char ignored = 0;
-  return readlinkat(thread, "exe", &ignored, 1) > 0;
-}
-
-// A move leaves threads that have ended behind, the main thread too, so only a live one tells.
-bool runs_astray(int process, std::string_view group_name) {
-  bool stray = false;
-  const auto tells = [&](pid_t, int thread) {
-    stray = is_stray(thread, group_name);
-    return has_memory(thread);
-  };
-  return any_task(process, "task", tells) && stray;
-}
-
 // A relay runs in the agent's cgroup. It may have been reaped by now.
 bool is_relay(int process) {
   std::array<char, 1024> stat;
@@ -64,17 +42,23 @@ bool is_relay(int process) {
 
 }  // namespace
 
-uint32_t kill_strays(const Control& control) {
+std::optional<uint32_t> kill_strays(const Control& control) {
   if (!control.ready) return 0;
+  struct stat pid_namespace{};
+  if (fstatat(control.node_proc, "1/ns/pid", &pid_namespace, 0) != 0) return std::nullopt;
+  const os::Fd strays = control.stray_search.open(pid_namespace.st_ino, control.group_name.data());
   uint32_t running = 0;
-  any_task(control.node_proc, ".", [&](pid_t pid, int process) {
-    if (pid != 1 && runs_astray(process, control.group_name.data()) && !is_relay(process)) {
-      os::send_signal(process, SIGKILL);
-      ++running;
-    }
-    return false;
-  });
-  return running;
+  for (pid_t pid = 0;;) {
+    const ssize_t size = read(strays.get(), &pid, sizeof pid);
+    if (size == 0) return running;
+    if (size < 0 && errno == EAGAIN) continue;  // a million threads had no stray among them
+    if (size < 0) return std::nullopt;
+    const os::Fd process(openat(control.node_proc, ShortPath(pid).c_str(), O_RDONLY | O_CLOEXEC));
+    if (!process && errno != ENOENT) return std::nullopt;
+    if (!process || is_relay(process.get())) continue;
+    os::send_signal(process.get(), SIGKILL);
+    ++running;
+  }
 }
 
 bool has_dying_programs(const Control& control) {

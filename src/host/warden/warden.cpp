@@ -90,6 +90,7 @@ class Guards {
     control.fence = fence_.get();
     control.pid_cursor = pid_cursor_.get();
     control.moves = moves_.ring();
+    control.stray_search = StraySearch::load();
     control.guards_group = group_.get();
     warden_pid = os::must(clone_sharing_descriptors(0, control.warden), "cannot start the warden");
     if (warden_pid == 0) run_warden(control);
@@ -235,9 +236,12 @@ class Warden::Impl {
   }
 
   // The fence is off while the programs are frozen, so a warden that is stopped then would leave them so.
+  // One that is still dealing with their threads needs time in proportion.
   void await_thaw() {
     const Time now = loop_.clock().now();
     const bool overdue = control_->frozen && now < control_->lease_end.load() - control_->freeze_ahead;
+    if (const uint32_t steps = control_->hiding_steps; steps != std::exchange(hiding_steps_, steps))
+      thaw_by_ = kNever;
     thaw_by_ = overdue ? std::min(thaw_by_, now + lease_) : kNever;
     if (now < thaw_by_ || why_killed_) return;
     const char* why = "the node's warden did not thaw the programs";
@@ -282,6 +286,7 @@ class Warden::Impl {
   Hooks hooks_;
   Duration lease_;
   Time thaw_by_ = kNever;
+  uint32_t hiding_steps_ = 0;
   std::unique_ptr<Control, Unmap> control_ = map_control();
   SpaceTags space_tags_;
   Cgroups groups_;  // outlives the guards, which use its descriptors

@@ -91,10 +91,10 @@ class LeaseKeeper {
 
   // For frozen programs. The fence is off afterwards.
   void end_strays() {
-    uint32_t strays = kill_strays(control_);
-    control_.strays_killed += strays;
-    if (strays > 0 && control_.fence_at.load() == kNever) set_fence(clock_.now() + control_.freeze_ahead);
-    for (; strays > 0; strays = kill_strays(control_)) usleep(1000);  // bounded by the fence
+    std::optional<uint32_t> strays = kill_strays(control_);
+    control_.strays_killed += strays.value_or(0);
+    if (strays != 0 && control_.fence_at.load() == kNever) set_fence(clock_.now() + control_.freeze_ahead);
+    for (; strays != 0; strays = kill_strays(control_)) usleep(1000);  // bounded by the fence
     set_fence(kNever);
     eventfd_write(control_.wake_agent, 1);
   }

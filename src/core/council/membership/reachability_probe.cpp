@@ -41,7 +41,8 @@ void ReachabilityProbe::receive(const Address& from, const Knock& knock) {
     if (knock.id == id_ && witness != answered_.end()) witness->second = true;
     return;
   }
-  if (knock.kind == Knock::Kind::Afresh) context_.post.reconnect(from);
+  // An answer on the knocker's own connection would hide that nobody can dial it.
+  context_.post.reconnect(from);
   context_.post.send_on_connection(from, Knock{knock.id, Knock::Kind::Answer});
 }
 

@@ -6,6 +6,7 @@ namespace keyspan::pages {
 namespace {
 
 constexpr uint64_t kMostWeight = 100'000;  // entries and their extents: about 30 MB at worst
+constexpr size_t kMostBareLocks = 4096;
 constexpr unsigned kSamplesOfACall = 3;
 constexpr unsigned kLongestTrust = 127;
 constexpr uint64_t kMostDrift = 2;  // pages
@@ -40,9 +41,11 @@ WorkingSets::Entry& WorkingSets::get(uint64_t cue) {
   return entries_[cue];
 }
 
-void WorkingSets::train(Entry& entry, Trail::Sample sample) {
+// Only lazy pages are forecast, so work on strict ones makes no entry.
+void WorkingSets::train(uint64_t cue, Trail::Sample sample) {
   sample.pages = sample.pages.in_lazy_segments();
-  if (entry.samples == 0 && sample.pages.empty()) return;
+  if (sample.pages.empty() && (find(cue) == nullptr || find(cue)->samples == 0)) return;
+  Entry& entry = get(cue);
   weight_ += std::max(sample.pages.parts().size(), entry.once.parts().size()) - entry.once.parts().size();
   if (entry.samples++ == 0) entry.once = entry.twice = sample.pages;
   Footprint expected = sample.pages & entry.twice;
@@ -63,8 +66,17 @@ void WorkingSets::train(Entry& entry, Trail::Sample sample) {
   entry.writes_after = sample.writes_after;
 }
 
-void WorkingSets::train_lock(Entry& entry, const Trail& trail) {
-  train(entry, {.pages = trail.used(), .writes_after = trail.sample_since(nullptr).writes_after});
+// A lock is worth knowing as one even with no sample, but only the latest few are.
+void WorkingSets::train_lock(uint64_t cue, const Trail& trail) {
+  if (find(cue) == nullptr) new_locks_.push_back(cue);
+  if (new_locks_.size() > kMostBareLocks) {
+    const uint64_t oldest = new_locks_.front();
+    new_locks_.pop_front();
+    if (const Entry* old = find(oldest); old != nullptr && old->samples == 0)
+      weight_ -= std::min<uint64_t>(weight_, entries_.erase(oldest));
+  }
+  train(cue, {.pages = trail.used(), .writes_after = trail.sample_since(nullptr).writes_after});
+  Entry& entry = get(cue);
   // A guess that was too long must shrink first. Mapped whole, it would pass for a private run.
   if (!trail.unreached().empty()) entry.trust = entry.longest_trust = 0;
 }
@@ -81,14 +93,14 @@ void WorkingSets::train_starts(Thread& thread) {
     // A lone page is a forecast of nothing.
     Trail::Sample sample = trail.sample_since(&start);
     if (sample.pages.count() > 1 || fault.access == Access::Read || find(fault_cue(fault)) != nullptr)
-      train(get(fault_cue(fault)), std::move(sample));
+      train(fault_cue(fault), std::move(sample));
   }
 }
 
 bool WorkingSets::close_work(Thread& thread) {
   const Trail& trail = thread.trail;
   if (thread.context != 0 && (!trail.used().empty() || find(thread.context) != nullptr))
-    train(get(thread.context), trail.sample_since(nullptr));
+    train(thread.context, trail.sample_since(nullptr));
   if (trail.used().empty()) return false;
   std::ranges::rotate(thread.past, thread.past.end() - 1);
   thread.past.front() = trail.used();
@@ -104,7 +116,7 @@ WorkingSets::Ending WorkingSets::begin_call(const SyncCall& call, Time now) {
   train_starts(thread);
   if (call.unlocks(thread.call)) {
     ending = {true, thread.trail.used()};
-    train_lock(get(lock_cue(call.key)), thread.trail);
+    train_lock(lock_cue(call.key), thread.trail);
   } else {
     ending.worked = close_work(thread);
   }

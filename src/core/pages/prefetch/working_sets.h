@@ -4,6 +4,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include <array>
+#include <deque>
 #include <map>
 #include <optional>
 
@@ -106,8 +107,8 @@ class WorkingSets {
   Entry* find(uint64_t cue);
   Entry& get(uint64_t cue);
   Entry* entry_of_call(const Thread& thread);
-  void train(Entry& entry, Trail::Sample sample);
-  void train_lock(Entry& entry, const Trail& trail);
+  void train(uint64_t cue, Trail::Sample sample);
+  void train_lock(uint64_t cue, const Trail& trail);
   void train_starts(Thread& thread);
   static void guess_run(Thread& thread, const Fault& fault, uint64_t length, bool sure, Forecast& forecast);
   bool close_work(Thread& thread);
@@ -120,6 +121,7 @@ class WorkingSets {
   absl::node_hash_map<uint64_t, Entry> entries_;
   absl::node_hash_map<uint64_t, Entry> older_;
   uint64_t weight_ = 0;
+  std::deque<uint64_t> new_locks_;  // their cues, the oldest first
 };
 
 }  // namespace keyspan::pages

@@ -1,12 +1,16 @@
 #include "pages/writeback/saver.h"
 
 #include "base/probe.h"
+#include "base/slice.h"
 
 namespace keyspan::pages {
 namespace {
 
 // Each kind of work stops after about this much in one tick, so that faults and calls get their turn.
 constexpr uint64_t kPagesPerTick = 2 * uint64_t{kExtentPages};
+
+// To drop a run of pages, the kernel visits every process that has the segment attached.
+constexpr unsigned kMostRunsAtOnce = 16;
 
 constexpr int kHoldsUntilUse = 5;
 constexpr unsigned kProbesPerTick = 4;
@@ -86,8 +90,8 @@ void Saver::pay(Holding& holding, Time now) {
     verdict.retry = std::min(verdict.retry, now + options_.hold / 2);
   }
   pending_recalls_due_ = std::min(pending_recalls_due_, verdict.retry);
-  const Busy busy = give_back(holding, pending_recall.save - verdict.kept, pending_recall.drop - verdict.kept,
-                              Leaving::Reason::Recalled);
+  const Busy busy = give_back_in_time(holding, pending_recall.save - verdict.kept,
+                                      pending_recall.drop - verdict.kept, Leaving::Reason::Recalled);
   if (busy.pages.any()) pending_recalls_due_ = std::min(pending_recalls_due_, now + busy.retry);
 }
 
@@ -201,7 +205,7 @@ uint64_t Saver::do_write_back(Holding& holding, Time now) {
   const bool finished = (verdict.kept | write_back.withdrawn).none();
   const bool awaited = outbox_.is_awaited(holding, write_back.ticket);
   const Busy busy =
-      give_back(holding, save, drop, awaited ? Leaving::Reason::Released : Leaving::Reason::Chosen);
+      give_back_in_time(holding, save, drop, awaited ? Leaving::Reason::Released : Leaving::Reason::Chosen);
   if (busy.pages.any()) {
     write_back.met_busy = true;
     write_back.retry = std::min(verdict.retry, now + busy.retry);
@@ -226,6 +230,7 @@ void Saver::end_write_back(const ExtentId& extent) {
 }
 
 Busy Saver::give_back(Holding& holding, const PageSet& save, const PageSet& drop, Leaving::Reason reason) {
+  const Time began = clock_.now();
   const Busy busy = holdings_.secure(holding, save, drop, reason);
   if (busy.pages.any()) KS_PROBE("pages: a page is busy with I/O");
   Departure departure = holdings_.give_up(holding, save - busy.pages, drop - busy.pages);
@@ -246,7 +251,27 @@ Busy Saver::give_back(Holding& holding, const PageSet& save, const PageSet& drop
   }
   settle_accounts(holding);
   holdings_.tidy(holding);
+  spent_ += clock_.now() - began;
   return busy;
+}
+
+bool Saver::has_time() const { return spent_ < Slice::kLength; }
+
+// The pages for which the slice has no time are busy until the next tick. `drop` must be held.
+Busy Saver::give_back_in_time(Holding& holding, PageSet save, PageSet drop, Leaving::Reason reason) {
+  Busy left{.retry = Duration::max()};
+  do {
+    if ((save | drop).any() && (!has_time() || KS_BAD_LUCK("pages: the saver has no time left")))
+      return {left.pages | save | drop};
+    unsigned end = drop.next(0);
+    for (unsigned runs = 0; runs < kMostRunsAtOnce; ++runs) end = drop.next(drop.run_end(end));
+    const PageSet part = PageSet::span(0, end);
+    if (const Busy busy = give_back(holding, save & part, drop & part, reason); busy.pages.any())
+      left = {left.pages | busy.pages, std::min(left.retry, busy.retry)};
+    save -= part;
+    drop -= part;
+  } while (drop.any());
+  return left;
 }
 
 void Saver::abandon(Holding& holding) {
@@ -291,15 +316,28 @@ Time Saver::next_deadline() const {
 
 void Saver::tick() {
   const Time now = clock_.now();
-  if (now >= pending_recalls_due_) {
-    pending_recalls_due_ = kNever;
-    for (auto next = pending_recalls_.begin(); next != pending_recalls_.end();)
-      pay(*holdings_.find((next++)->first), now);
-  }
+  spent_ = {};
+  if (now >= pending_recalls_due_) pay_all(now);
   check_quiet(now);
+  spent_ = {};
   if (now >= write_backs_due_) do_write_backs(now);
   if (outbox_.count_departing() < kMostDroppedAtOnce) drop_leftovers();
+  spent_ = {};
   if (now >= eviction_due_) evict(now);
+  spent_ = {};
+}
+
+void Saver::pay_all(Time now) {
+  pending_recalls_due_ = kNever;
+  for (size_t left = pending_recalls_.size(); left > 0; --left) {
+    if (!has_time()) {
+      pending_recalls_due_ = now;
+      return;
+    }
+    const auto next = pending_recalls_.upper_bound(last_paid_);
+    last_paid_ = (next == pending_recalls_.end() ? pending_recalls_.begin() : next)->first;
+    pay(*holdings_.find(last_paid_), now);
+  }
 }
 
 // One page that left would end its process's silence, and the next release would take all the others.
@@ -338,7 +376,7 @@ void Saver::do_write_backs(Time now) {
     if (write_backs_.contains(extent)) work += do_write_back(*holdings_.find(extent), now);
   }
   for (size_t left = write_backs_.size(); left > 0; --left) {
-    if (work >= kPagesPerTick || KS_BAD_LUCK("pages: a write-back waits a tick")) {
+    if (work >= kPagesPerTick || !has_time() || KS_BAD_LUCK("pages: a write-back waits a tick")) {
       write_backs_due_ = now;
       return;
     }
@@ -349,7 +387,7 @@ void Saver::do_write_backs(Time now) {
 }
 
 void Saver::evict(Time now) {
-  for (uint64_t work = 0; work < 4 * kPagesPerTick && overfull();) {
+  for (uint64_t work = 0; work < 4 * kPagesPerTick && overfull() && has_time();) {
     Holding& holding = holdings_.oldest();
     holdings_.touch(holding);
     const bool saves = holding.open.any() && !write_backs_.contains(holding.id) &&
@@ -363,7 +401,7 @@ void Saver::evict(Time now) {
     PageSet drop = holding.held - holding.writable - holding.asked();
     drop -= holds_.against_recall(holding.id, drop, now).kept;
     work += drop.count() + 1;
-    drop -= give_back(holding, {}, drop).pages;
+    drop -= give_back_in_time(holding, {}, drop, Leaving::Reason::Chosen).pages;
     stats_.pages_evicted += drop.count();
     fruitless_evictions_ = saves || drop.any() ? 0 : fruitless_evictions_ + 1;
     if (fruitless_evictions_ >= holdings_.size()) {

@@ -100,7 +100,10 @@ class Saver {
     PageSet earlier;
   };
 
+  bool has_time() const;
+  Busy give_back_in_time(Holding& holding, PageSet save, PageSet drop, Leaving::Reason reason);
   void pay(Holding& holding, Time now);
+  void pay_all(Time now);
   uint64_t do_write_back(Holding& holding, Time now);
   void advance_ticket(const ExtentId& extent, WriteBack& write_back);
   void end_write_back(const ExtentId& extent);
@@ -132,6 +135,8 @@ class Saver {
   ExtentId last_write_back_;         // write-backs are done round robin
   std::vector<ExtentId> prompt_;     // but these first
   std::vector<ExtentId> leftovers_;  // copies of detached segments, for which nobody waits
+  ExtentId last_paid_;               // recalls are paid round robin too
+  Duration spent_{};                 // on giving pages back, in this part of a tick or since the last tick
   Time pending_recalls_due_ = kNever;
   Time write_backs_due_ = kNever;
   Time eviction_due_;

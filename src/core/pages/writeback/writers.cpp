@@ -5,15 +5,16 @@
 
 namespace keyspan::pages {
 
-Writers::Use& Writers::Extent::use_of(uint32_t process) {
-  const auto use = std::ranges::find(uses, process, &Use::process);
-  return use != uses.end() ? *use : uses.emplace_back(Use{process});
+Writers::Use& Writers::use_of(uint32_t process, const ExtentId& extent) {
+  const auto [use, is_new] = extents_.at(extent).uses.try_emplace(process);
+  if (is_new) processes_[process].used.insert(extent);
+  return use->second;
 }
 
 PageSet Writers::Extent::mapped_beside(uint32_t process) const {
   PageSet pages = common;
-  for (const Use& use : uses) {
-    if (use.process != process) pages |= use.sole;
+  for (const auto& [user, use] : uses) {
+    if (user != process) pages |= use.sole;
   }
   return pages;
 }
@@ -25,12 +26,12 @@ void Writers::on_mapped(const Fault& fault, const Holding& holding, const PageSe
   Extent& extent = extents_[holding.id];
   const PageSet shared = id == kStranger ? pages : pages & extent.mapped_beside(id);
   extent.common |= shared;
-  for (Use& use : extent.uses) {
+  for (auto& [user, use] : extent.uses) {
     use.sole -= shared;
-    if ((use.writable & shared).any() && !KS_PLANTED_BUG("unseen-reader")) reveal(use.process);
+    if ((use.writable & shared).any() && !KS_PLANTED_BUG("unseen-reader")) reveal(user);
   }
-  extent.use_of(id).sole |= pages - shared;
-  extent.use_of(id).faulted |= pages & holding.id.clip({fault.page, 1});
+  use_of(id, holding.id).sole |= pages - shared;
+  use_of(id, holding.id).faulted |= pages & holding.id.clip({fault.page, 1});
   if (access == Access::Read) return;
 
   // An open page may hold the writes of a process that has gone.
@@ -40,7 +41,7 @@ void Writers::on_mapped(const Fault& fault, const Holding& holding, const PageSe
     begin_silence(fault);
   }
   add_writable(id, holding.id, pages);
-  extent.use_of(id).area |= pages;
+  use_of(id, holding.id).area |= pages;
   holdings_.recheck(holding.id);
 }
 
@@ -55,7 +56,7 @@ void Writers::begin_silence(const Fault& fault) {
 
 void Writers::add_writable(uint32_t id, const ExtentId& extent, const PageSet& pages) {
   if (pages.none()) return;
-  Use& use = extents_.at(extent).use_of(id);
+  Use& use = use_of(id, extent);
   Process& process = processes_[id];
   process.extents.insert(extent);
   if (!is_lazy(extent.segment)) process.strict_pages += (pages - use.writable).count();
@@ -74,19 +75,23 @@ void Writers::on_return(const Return& returned) {
   if (found == extents_.end()) return;
   Extent& extent = found->second;
   extent.common -= returned.dropped;
-  for (Use& use : extent.uses) {
+  for (auto& [user, use] : extent.uses) {
     use.sole -= returned.dropped;
     use.faulted -= returned.dropped;
     const PageSet lost = use.writable & returned.rights;
     if (lost.none()) continue;
-    if (!KS_PLANTED_BUG("unseen-save")) reveal(use.process);
-    Process& process = processes_.at(use.process);
+    if (!KS_PLANTED_BUG("unseen-save")) reveal(user);
+    Process& process = processes_.at(user);
     if (!is_lazy(returned.extent.segment)) process.strict_pages -= lost.count();
     use.writable -= lost;
     if (use.writable.none()) process.extents.erase(returned.extent);
   }
-  std::erase_if(extent.uses,
-                [](const Use& use) { return (use.sole | use.writable | use.faulted | use.area).none(); });
+  absl::erase_if(extent.uses, [&](const auto& entry) {
+    const auto& [user, use] = entry;
+    if ((use.sole | use.writable | use.faulted | use.area).any()) return false;
+    processes_.at(user).used.erase(returned.extent);
+    return true;
+  });
   if (extent.uses.empty() && extent.common.none()) extents_.erase(found);
 }
 
@@ -95,7 +100,7 @@ PageSet Writers::worth_mapping(const Fault& fault, const ExtentId& id, const Pag
   if (extent == extents_.end() || is_lazy(id.segment)) return pages;
   PageSet own;
   PageSet others;
-  for (const Use& use : extent->second.uses) (use.process == fault.process ? own : others) |= use.area;
+  for (const auto& [user, use] : extent->second.uses) (user == fault.process ? own : others) |= use.area;
   others -= own;
   return (others & id.clip({fault.page, 1})).any() ? pages : pages - others;
 }
@@ -109,24 +114,25 @@ void Writers::reveal(uint32_t id) {
 void Writers::bequeath(uint32_t id, std::optional<SegmentId> segment) {
   if (id == kStranger || !processes_.contains(id)) return;
   reveal(id);
-  for (auto next = extents_.lower_bound({segment.value_or(0), 0});
-       next != extents_.end() && next->first.segment == segment.value_or(next->first.segment); ++next) {
-    const auto use = std::ranges::find(next->second.uses, id, &Use::process);
-    if (use == next->second.uses.end()) continue;
-    next->second.common |= std::exchange(use->sole, {});
-    use->area = {};
-    if (const PageSet pages = use->writable; pages.any()) {
-      add_writable(kStranger, next->first, pages);
+  const absl::btree_set<ExtentId>& used = processes_.at(id).used;
+  for (auto next = used.lower_bound({segment.value_or(0), 0});
+       next != used.end() && next->segment == segment.value_or(next->segment); ++next) {
+    Extent& extent = extents_.at(*next);
+    Use& use = extent.uses.at(id);
+    extent.common |= std::exchange(use.sole, {});
+    use.area = {};
+    if (const PageSet pages = use.writable; pages.any()) {
+      add_writable(kStranger, *next, pages);
       ++bequests_;
     }
   }
 }
 
 void Writers::forget_process(uint32_t id) {
+  if (id == kStranger || !processes_.contains(id)) return;
   bequeath(id);
-  if (id == kStranger || processes_.erase(id) == 0) return;
-  for (auto& [name, extent] : extents_)
-    std::erase_if(extent.uses, [&](const Use& use) { return use.process == id; });
+  for (const ExtentId& extent : processes_.at(id).used) extents_.at(extent).uses.erase(id);
+  processes_.erase(id);
 }
 
 void Writers::forget_segment(SegmentId segment) {
@@ -134,7 +140,9 @@ void Writers::forget_segment(SegmentId segment) {
        next != extents_.end() && next->first.segment == segment; next = extents_.lower_bound({segment, 0})) {
     const ExtentId extent = next->first;
     on_return({.extent = extent, .rights = PageSet::all()});
-    extents_.erase(extent);
+    if (const auto left = extents_.extract(extent)) {
+      for (const auto& [user, use] : left.mapped().uses) processes_.at(user).used.erase(extent);
+    }
   }
 }
 
@@ -177,11 +185,10 @@ Footprint Writers::writable(uint32_t id) const {
 }
 
 PageSet Writers::writable(uint32_t id, const ExtentId& extent) const {
-  PageSet own;
-  for_each_writer(extent, [&](uint32_t process, const PageSet& pages) {
-    if (process == id) own = pages;
-  });
-  return own;
+  const auto found = extents_.find(extent);
+  if (found == extents_.end()) return {};
+  const auto use = found->second.uses.find(id);
+  return use == found->second.uses.end() ? PageSet() : use->second.writable;
 }
 
 PageSet Writers::mapped_beside(uint32_t process, const ExtentId& id) const {
@@ -192,8 +199,8 @@ PageSet Writers::mapped_beside(uint32_t process, const ExtentId& id) const {
 PageSet Writers::faulted_beside(uint32_t process, const ExtentId& id) const {
   PageSet pages;
   if (const auto extent = extents_.find(id); extent != extents_.end()) {
-    for (const Use& use : extent->second.uses) {
-      if (use.process != process) pages |= use.faulted;
+    for (const auto& [user, use] : extent->second.uses) {
+      if (user != process) pages |= use.faulted;
     }
   }
   return pages;

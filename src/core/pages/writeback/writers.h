@@ -58,8 +58,8 @@ class Writers {
   void for_each_writer(const ExtentId& id, Visit visit) const {
     const auto extent = extents_.find(id);
     if (extent == extents_.end()) return;
-    for (const Use& use : extent->second.uses) {
-      if (use.writable.any()) visit(use.process, use.writable);
+    for (const auto& [process, use] : extent->second.uses) {
+      if (use.writable.any()) visit(process, use.writable);
     }
   }
 
@@ -68,7 +68,6 @@ class Writers {
   static constexpr uint32_t kStranger = 0;
 
   struct Use {
-    uint32_t process = 0;
     PageSet sole;  // nobody else maps these
     PageSet writable;
     PageSet faulted;  // the others were only mapped along with these
@@ -78,18 +77,19 @@ class Writers {
   // A page counts as mapped until the node drops it.
   struct Extent {
     PageSet common;
-    std::vector<Use> uses;
+    absl::btree_map<uint32_t, Use> uses;  // by process
 
-    Use& use_of(uint32_t process);
     PageSet mapped_beside(uint32_t process) const;
   };
 
   struct Process {
+    absl::btree_set<ExtentId> used;     // where it has a Use
     absl::btree_set<ExtentId> extents;  // that it can write
     uint64_t strict_pages = 0;          // in them
     uint64_t bequests = 0;              // of which it may be the heir, and that `extents` has taken in
   };
 
+  Use& use_of(uint32_t process, const ExtentId& extent);
   void begin_silence(const Fault& fault);
   void add_writable(uint32_t process, const ExtentId& extent, const PageSet& pages);
   bool shares_writable(uint32_t process) const;

@@ -6,15 +6,22 @@ namespace keyspan::sysv {
 
 // Homes that have let one end become overdue get no time for the next.
 void EndBarrier::open(CallId id, End end) {
-  const bool is_hopeless = std::ranges::any_of(overdue_, [&](const auto& other) {
-    return !other.second.empty() && std::ranges::includes(end.homes, other.second);
-  });
-  if (is_hopeless) return make_overdue(id, std::move(end));
+  if (is_hopeless(end.homes)) return make_overdue(id, std::move(end));
   fresh_[id] = std::move(end);
 }
 
+bool EndBarrier::is_hopeless(const Shards& homes) const {
+  for (const ShardId home : homes) {
+    for (auto slow = slow_homes_.lower_bound({home});
+         slow != slow_homes_.end() && *slow->first.begin() == home; ++slow) {
+      if (std::ranges::includes(homes, slow->first)) return true;
+    }
+  }
+  return false;
+}
+
 void EndBarrier::make_overdue(CallId id, End end) {
-  overdue_[id] = end.homes;
+  if (overdue_.emplace(id, end.homes).second) ++slow_homes_[end.homes];
   if (!end.sent) unsent_[id] = std::move(end);
 }
 
@@ -25,7 +32,8 @@ void EndBarrier::on_sent(CallId end) {
 
 void EndBarrier::confirm(CallId end) {
   fresh_.erase(end);
-  overdue_.erase(end);
+  if (const auto late = overdue_.extract(end); late && --slow_homes_.at(late.mapped()) == 0)
+    slow_homes_.erase(late.mapped());
   unsent_.erase(end);
   release();
 }

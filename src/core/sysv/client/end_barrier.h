@@ -58,13 +58,15 @@ class EndBarrier {
   };
 
   void open(CallId id, End end);
+  bool is_hopeless(const Shards& homes) const;
   void make_overdue(CallId id, End end);
   bool holds(CallId action, const Concern& concern) const;
   void release();
 
   std::map<CallId, End> fresh_;
   std::map<CallId, Shards> overdue_;
-  std::map<CallId, End> unsent_;  // of the overdue
+  std::map<Shards, size_t> slow_homes_;  // with how many of the overdue have them
+  std::map<CallId, End> unsent_;         // of the overdue
   std::list<Held> held_;
 };
 

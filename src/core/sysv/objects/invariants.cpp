@@ -79,6 +79,11 @@ void MessageQueue::check_invariants(const StepContext& context) const {
     reserved = reserved + Load::of(std::get<Send>(sleepers().at(sender).call.request).text);
   KS_CHECK(reserved.messages == reserved_.messages && reserved.bytes == reserved_.bytes);
 
+  Load waiting;
+  for (const Ticket sender : senders_)
+    waiting = waiting + Load::of(std::get<Send>(sleepers().at(sender).call.request).text);
+  KS_CHECK(waiting.messages == waiting_.messages && waiting.bytes == waiting_.bytes);
+
   Load offered;
   absl::btree_set<Ticket> served = woken_;
   absl::btree_set<Ticket> promised;

@@ -114,7 +114,8 @@ void MessageQueue::restore(int64_t type, const Bytes& text) {
 }
 
 int64_t MessageQueue::footprint() const {
-  return static_cast<int64_t>(held_.bytes + held_.messages * kBytesPerMessage);
+  const Load all = held_ + reserved_ + waiting_;
+  return static_cast<int64_t>(all.bytes + all.messages * kBytesPerMessage);
 }
 
 // On Linux, a message that is sent to a sleeper is never in the queue.
@@ -339,13 +340,13 @@ void MessageQueue::commit(const StepContext& context) {
 // ---- Senders ----
 
 void MessageQueue::line_up_sender(Ticket sender) {
-  senders_.insert(sender);
+  if (senders_.insert(sender).second) waiting_ = waiting_ + load_of(sleeper(sender).call);
   sender_sizes_.emplace(load_of(sleeper(sender).call).bytes, sender);
 }
 
 void MessageQueue::step_out_sender(Ticket sender) {
   const Load load = load_of(sleeper(sender).call);
-  senders_.erase(sender);
+  if (senders_.erase(sender) > 0) waiting_ = waiting_ - load;
   sender_sizes_.erase({load.bytes, sender});
   if (woken_.erase(sender) > 0) reserved_ = reserved_ - load;
 }

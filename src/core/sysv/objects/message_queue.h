@@ -80,8 +80,8 @@ class MessageQueue final : public WaitingRoom {
   Header header;
 
   KS_FIELDS(static_cast<WaitingRoom&>(*this), header, capacity_, messages_.contents(), held_, offered_,
-            reserved_, free_, in_doubt_, deliveries_, receivers_, reaches_, senders_, sender_sizes_, woken_,
-            owed_, last_return_, sent_, received_, copies_)
+            reserved_, waiting_, free_, in_doubt_, deliveries_, receivers_, reaches_, senders_, sender_sizes_,
+            woken_, owed_, last_return_, sent_, received_, copies_)
 
  private:
   struct Message {
@@ -156,6 +156,7 @@ class MessageQueue final : public WaitingRoom {
   Load held_;           // all of messages_
   Load offered_;        // the part of it that is offered
   Load reserved_;       // for woken_
+  Load waiting_;        // the texts of senders_
   TypeIndex free_;      // messages that are not offered
   TypeIndex in_doubt_;  // deliveries, by their message's type
   std::deque<Delivery> deliveries_;

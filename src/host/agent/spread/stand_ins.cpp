@@ -124,6 +124,8 @@ void StandIns::vet(Worker& worker) {
     throw std::runtime_error("it has been placed before");
   const std::optional<programs::Peer> peer = programs::peer_of(worker.channel->socket());
   if (!peer) throw std::runtime_error("it has ended");
+  // First, since it refuses a user namespace, in which anyone can make a table of mounts of any size.
+  launch.rights = rights_to_carry(*peer, context_.is_local_cluster);
   // Reading a table of mounts takes long, and a job's workers have the same.
   const ino_t mounts = programs::proc::namespace_of(worker.who.host_pid, "mnt");
   if (mounts != checked_mounts_ || !by_process_.contains(checked_for_) ||
@@ -133,7 +135,6 @@ void StandIns::vet(Worker& worker) {
     checked_for_ = worker.who.process;
     check_mounts_at_ = context_.loop.turn_time() + kMountCheckLasts;
   }
-  launch.rights = rights_to_carry(*peer, context_.is_local_cluster);
   launch.rights.pid = worker.who.subject.pid;
   launch.rights.space = context_.warden.space_tags().name_of(worker.who.subject.credentials.space);
   launch.rights.space_id = worker.who.subject.credentials.space;

@@ -16,6 +16,7 @@
 #include "cli/files.h"
 #include "os/proc.h"
 #include "pager/io_holds/page_refs.h"
+#include "transport/fast_gcm.h"
 #include "warden/warden.h"
 
 namespace keyspan::doctor {
@@ -163,6 +164,7 @@ void check_wall_clock() {
 
 void examine_machine(Report& report) {
   for (const auto& [name, check] : warden::requirements()) report.check(name, check);
+  report.check("processor", [] { transport::cipher_routines(); });
   report.check("page pins", pager::check_page_refs);
   report.check("huge pages", check_huge_pages);
   report.check("ptrace", check_ptrace);

@@ -14,6 +14,7 @@
 
 #include "cli/enter/enter.h"
 #include "cli/enter/held_end.h"
+#include "cli/enter/terminal.h"
 #include "os/pidfd.h"
 #include "warden/entry_packet.h"
 
@@ -97,6 +98,7 @@ int relay_until_end(pid_t program, const Helper& witness, os::Fd latch, const ch
   bool stopped = false;
   Merged merged{};
   int looks_held = 0;
+  Terminal terminal(program);
   for (;;) {
     siginfo_t info{};
     const timespec no_wait{};
@@ -114,13 +116,14 @@ int relay_until_end(pid_t program, const Helper& witness, os::Fd latch, const ch
     if (signal != SIGCHLD && (!program_has_it_too(info, program, witness, merged) || latch)) {
       if (info.si_code == SI_QUEUE) {
         sigqueue(program, signal, info.si_value);
-      } else {
+      } else if (signal != SIGCONT || !terminal.pass_on_continue()) {
         kill(program, signal);
       }
     }
     for (int status = 0; waitpid(program, &status, WNOHANG | WUNTRACED | WCONTINUED) > 0;) {
       if (WIFEXITED(status) || WIFSIGNALED(status)) return status;
       stopped = WIFSTOPPED(status);
+      if (stopped && terminal.on_stop(WSTOPSIG(status))) asked_to_stop = WSTOPSIG(status);
     }
     if (stopped && asked_to_stop != 0) suffer(std::exchange(asked_to_stop, 0));
   }

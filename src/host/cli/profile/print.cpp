@@ -36,6 +36,7 @@ std::string wait_text(const Json& row) {
   static const std::map<std::string, std::string> verbs{{"take", "waits to take semaphore"},
                                                         {"zero", "waits for zero in semaphore"},
                                                         {"post", "raises semaphore"},
+                                                        {"lock", "sleeps on a lock at offset"},
                                                         {"receive", "waits for a message of type"},
                                                         {"send", "sends a message of type"}};
   return fmt::format("{} {} of {}", verbs.at(cause),

@@ -32,6 +32,7 @@ constexpr std::array<CauseNames, profile::kCauses> kNames{{
     {"take", "semaphores", "set"},
     {"zero", "semaphores", "set"},
     {"post", "semaphores", "set"},
+    {"lock", "semaphores", "segment"},
     {"receive", "messages", "queue"},
     {"send", "messages", "queue"},
     {"save", "saves", ""},

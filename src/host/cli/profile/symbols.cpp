@@ -89,8 +89,9 @@ void add_inlined(Dwfl_Module* module, uint64_t address, Frame& frame, std::vecto
 class Symbols::Image {
  public:
   explicit Image(std::vector<Module> modules) : modules_(std::move(modules)) {
+    // These look only in the system's folder. A file beside a user's program could be a FIFO.
     static constexpr Dwfl_Callbacks kFiles{.find_elf = dwfl_build_id_find_elf,
-                                           .find_debuginfo = dwfl_standard_find_debuginfo};
+                                           .find_debuginfo = dwfl_build_id_find_debuginfo};
     static constexpr Dwfl_Thread_Callbacks kThread{
         .next_thread = next_thread, .memory_read = read_word, .set_initial_registers = set_registers};
     dwfl_.reset(dwfl_begin(&kFiles));

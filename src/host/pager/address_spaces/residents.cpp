@@ -6,36 +6,39 @@
 namespace keyspan::pager {
 
 void Residents::refresh() {
-  std::vector<AddressSpaceId> all;
-  std::vector<AddressSpaceId> fresh;
-  absl::flat_hash_set<pid_t> owners;
-  for (const AddressSpaceId id : spaces_.ids()) {
-    if (const Spaces::Owner& owner = spaces_.owner(id); owner.process != 0) owners.insert(owner.pid);
-    if (spaces_.find(id)->layout().lowest() == nullptr) continue;
-    all.push_back(id);
-    if (guests_.try_emplace(id).second) fresh.push_back(id);
-  }
-
-  const std::vector<pid_t> pids = wiring_.server->node_pids();
-  const absl::flat_hash_set<pid_t> before = std::exchange(seen_, {pids.begin(), pids.end()});
-  absl::erase_if(guests_, [&](auto& entry) {
-    std::erase_if(entry.second, [&](pid_t pid) { return !seen_.contains(pid) || owners.contains(pid); });
+  absl::erase_if(guests_, [&](const auto& entry) {
     Space* space = spaces_.find(entry.first);
     return space == nullptr || (entry.second.empty() && space->layout().lowest() == nullptr);
   });
-  for (const pid_t pid : pids) {
-    if (!owners.contains(pid)) compare(pid, before.contains(pid) ? fresh : all);
+  const std::vector<pid_t> pids = wiring_.server->node_pids();
+  absl::flat_hash_set<pid_t> others(pids.begin(), pids.end());
+  by_memory_.clear();
+  // A userfaultfd keeps its memory's address from being used again.
+  for (const AddressSpaceId id : spaces_.ids()) {
+    if (const Spaces::Owner& owner = spaces_.owner(id); owner.process != 0) others.erase(owner.pid);
+    Space& space = *spaces_.find(id);
+    if (space.layout().lowest() == nullptr) continue;
+    by_memory_[space.memory()] = id;
+    if (guests_.try_emplace(id).second) placed_.clear();
   }
+
+  const auto has_left = [&](pid_t pid) { return !others.contains(pid); };
+  for (auto& [id, guests] : guests_) absl::erase_if(guests, has_left);
+  absl::erase_if(placed_, has_left);
+  unplaced_.clear();
+  if (by_memory_.empty()) return;
+  std::ranges::copy_if(others, std::back_inserter(unplaced_),
+                       [&](pid_t pid) { return !placed_.contains(pid); });
 }
 
-void Residents::compare(pid_t pid, const std::vector<AddressSpaceId>& spaces) {
-  if (spaces.empty()) return;
-  ProcessMappings mappings(spaces_.host_thread(pid));
-  for (const AddressSpaceId id : spaces) {
-    const Mapping& mapping = *spaces_.find(id)->layout().lowest();
-    if (mappings.shows(mapping.start, segments_.file(mapping.segment).id(), mapping.first).value_or(true))
-      guests_[id].push_back(pid);
-  }
+// One whose memory is unknown is tried again after the next refresh.
+void Residents::place_one() {
+  const pid_t pid = unplaced_.back();
+  unplaced_.pop_back();
+  const uint64_t memory = ProcessMappings(spaces_.host_thread(pid)).memory();
+  if (memory != 0) placed_.insert(pid);
+  if (const auto space = by_memory_.find(memory); space != by_memory_.end())
+    guests_[space->second].insert(pid);
 }
 
 std::vector<pid_t> Residents::threads_in(AddressSpaceId id) {
@@ -50,7 +53,9 @@ std::vector<pid_t> Residents::threads_in(AddressSpaceId id) {
 }
 
 void Residents::end() {
-  seen_.clear();
+  placed_.clear();
+  unplaced_.clear();
+  by_memory_.clear();
   guests_.clear();
 }
 

@@ -49,14 +49,15 @@ class KernelSurveyor final : public Surveyor {
 
 }  // namespace
 
-Space::Space(AddressSpaceId id, Userfault userfault, uint64_t door, WriterIndex& writers)
-    : userfault_(std::move(userfault)), door_(door), writable_(writers, this) {
+Space::Space(AddressSpaceId id, Userfault userfault, uint64_t door, WriterIndex& writers,
+             int64_t& table_bytes)
+    : userfault_(std::move(userfault)), door_(door), writable_(writers, this), tables_(table_bytes) {
   token_.space = static_cast<uint64_t>(id);
   KS_CHECK(getrandom(&token_.secret, sizeof(token_.secret), 0) == sizeof(token_.secret));
 }
 
 std::unique_ptr<Space> Space::fork(AddressSpaceId id, Userfault userfault) const {
-  auto child = std::make_unique<Space>(id, std::move(userfault), door_, writable_.index());
+  auto child = std::make_unique<Space>(id, std::move(userfault), door_, writable_.index(), tables_.total());
   child->layout_ = layout_;
   child->survey();  // before counting, so that MADV_DONTFORK ranges never show
   child->layout_ = child->layout_.fork();
@@ -132,6 +133,7 @@ void Space::answer(uint64_t door_page) {
 Space::Grant Space::prepare(const Mapping& mapping, PageIndex page, PageRange range, Access access) {
   const bool writable = access == Access::Write && !mapping.is_private();
   if (writable) writable_.insert(mapping.segment, range);
+  tables_.on_mapped(mapping.address_of(range.first), mapping.address_of(range.end()));
   return {.start = mapping.address_of(range.first),
           .address = mapping.address_of(std::max(page, range.first)),
           .end = mapping.address_of(range.end()),

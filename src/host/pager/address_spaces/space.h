@@ -5,6 +5,7 @@
 
 #include "abi/pager_protocol.h"
 #include "pager/address_spaces/memory_map.h"
+#include "pager/address_spaces/page_tables.h"
 #include "pager/address_spaces/writable_pages.h"
 #include "pager/faults/userfault.h"
 #include "pager/range_set.h"
@@ -29,7 +30,7 @@ struct Trap {
 // layout is old, and it refuses every request, as the kernel does.
 class Space {
  public:
-  Space(AddressSpaceId id, Userfault userfault, uint64_t door, WriterIndex& writers);
+  Space(AddressSpaceId id, Userfault userfault, uint64_t door, WriterIndex& writers, int64_t& table_bytes);
 
   // The child that a fork event announces. It is unsettled until it has been told set_parent_settled().
   std::unique_ptr<Space> fork(AddressSpaceId id, Userfault userfault) const;
@@ -37,6 +38,7 @@ class Space {
   AddressSpaceId id() const { return AddressSpaceId{token_.space}; }
   const Token& token() const { return token_; }
   Userfault& userfault() { return userfault_; }
+  PageTables& tables() { return tables_; }
   MemoryMap& layout() { return layout_; }
   uint64_t memory() const { return memory_; }  // as in SpaceState
 
@@ -165,6 +167,7 @@ class Space {
   Mapping unused_view_;        // the same
   uint64_t runs_version_ = 0;
   WritablePages writable_;
+  PageTables tables_;
   RangeSet poisoned_;  // by address / kPageSize
   uint64_t next_poisoned_ = 0;
 };

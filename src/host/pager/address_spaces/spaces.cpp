@@ -6,9 +6,12 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <map>
 
+#include "base/slice.h"
 #include "os/descriptors.h"
 #include "os/foreign.h"
+#include "os/pidfd.h"
 #include "pager/address_spaces/threads.h"
 #include "programs/proc.h"
 #include "programs/stamp.h"
@@ -21,9 +24,6 @@ using pages::kPageSize;
 constexpr size_t kEventsPerTurn = 32;
 constexpr Duration kLookAtLate = 500us;
 constexpr size_t kFewChanges = 16;
-
-// A survey takes microseconds for each mapping, so a turn of the loop begins none after this long.
-constexpr Duration kLongestTurn = 20ms;
 constexpr int kMaxComplaints = 3;
 
 // Of one process. It needs a second only if another process keeps its old memory through an exec.
@@ -51,7 +51,7 @@ int Spaces::add(const programs::Identity& who, Userfault userfault, uint64_t doo
   const Maker maker{who.subject.credentials.uid, who.process};
   if (!has_room(maker)) return ENOMEM;
   if (const int error = userfault.activate()) return error;
-  auto space = std::make_unique<Space>(next_id(), std::move(userfault), door, writers_);
+  auto space = std::make_unique<Space>(next_id(), std::move(userfault), door, writers_, table_bytes_);
   const int error = space->guard_door();
   if (error == 0 || error == EAGAIN) bind(insert(std::move(space), {}, maker), who);
   return error;
@@ -163,14 +163,41 @@ void Spaces::complain(AddressSpaceId id, const std::string& text) {
   if (entry.owner.process != 0) tell(entry.owner.pidfd, text);
 }
 
+// Nothing but its end frees a process's tables. The largest of the largest user's goes first.
+void Spaces::limit_tables(int64_t most) {
+  if (table_bytes_ <= most) return;
+  absl::flat_hash_map<uid_t, std::multimap<int64_t, Entry*>> by_user;
+  absl::flat_hash_map<uid_t, int64_t> totals;
+  int64_t staying = 0;
+  for (auto& [id, entry] : entries_) {
+    if (entry.is_too_large || entry.owner.process == 0 || leavers_.contains(entry.owner.process)) continue;
+    const int64_t bytes = entry.space->tables().bytes();
+    by_user[entry.maker.uid].emplace(bytes, &entry);
+    totals[entry.maker.uid] += bytes;
+    staying += bytes;
+  }
+  while (staying > most) {
+    auto& [user, total] = *std::ranges::max_element(totals, {}, [](const auto& each) { return each.second; });
+    const auto largest = by_user[user].extract(std::prev(by_user[user].end()));
+    Entry& entry = *largest.mapped();
+    total -= largest.key();
+    staying -= largest.key();
+    entry.is_too_large = true;
+    entry.complaints = 0;
+    complain(
+        entry.space->id(),
+        "killed: page tables for segments do not fit under the memory limit of the agent's cgroup; raise "
+        "that limit, or run fewer processes on this node");
+    os::send_signal(entry.owner.pidfd, SIGKILL);
+  }
+}
+
 void Spaces::read_events(AddressSpaceId id) {
   Entry& entry = entries_.at(id);
   if (entry.space->userfault().is_late()) {
     late_.insert(id);
     return entry.watch->set_events(0);
   }
-  if (std::exchange(turn_, wiring_.loop.turn_time()) != wiring_.loop.turn_time()) turn_began_ = wiring_.now();
-  if (wiring_.now() - turn_began_ > kLongestTurn) return;  // its events come again
   std::array<uffd_msg, kEventsPerTurn> buffer;
   // Any event may be a fork, whose child cannot be turned away.
   const bool too_many = per_user_[entry.maker.uid] >= max_spaces_ / 4 * 3;
@@ -221,6 +248,7 @@ void Spaces::apply(Entry& entry, const uffd_msg& event) {
       break;
     case UFFD_EVENT_UNMAP:
       space.on_event({event.arg.remove.start, event.arg.remove.end});
+      space.tables().on_unmapped(event.arg.remove.start, event.arg.remove.end);
       break;
     case UFFD_EVENT_REMAP: {
       // An old length of zero asks for a second view, whose length only a survey can tell.
@@ -474,7 +502,7 @@ bool Spaces::on_recount() {
   settle_all();
   if (unrecounted_.empty()) unrecounted_ = ids();
   bool complete = true;
-  for (const Time end = wiring_.now() + kLongestTurn; !unrecounted_.empty() && wiring_.now() < end;
+  for (const Slice slice(wiring_.loop.clock()); !unrecounted_.empty() && !slice.is_over();
        unrecounted_.pop_back()) {
     const auto found = entries_.find(unrecounted_.back());
     if (found == entries_.end()) continue;
@@ -494,7 +522,13 @@ void Spaces::save_for_exits() {
       std::ranges::move(holds, std::back_inserter(saved_));
     });
   }
-  std::exchange(saved_, {}).clear();
+  if (!saved_.empty()) {
+    const Slice slice(wiring_.loop.clock());
+    do {
+      const programs::ExitHold last_of_its_exit = std::move(saved_.front());
+      saved_.pop_front();
+    } while (!saved_.empty() && !slice.is_over());
+  }
   absl::erase_if(early_leavers_, [&](const auto& entry) {
     if (entry.second.saving.expired()) saved_.push_back(entry.second.recounts);
     return entry.second.saving.expired();
@@ -524,11 +558,11 @@ Time Spaces::next_deadline() const {
 void Spaces::sweep() {
   look_at_unwatched();
   for (const AddressSpaceId id : rounds_.next(entries_)) remove_if_dead(id);
-  const Time end = wiring_.now() + kLongestTurn;
+  const Slice slice(wiring_.loop.clock());
   for (auto& [id, entry] : entries_) {
     if (!entry.watch) listen(entry);
     if (std::exchange(entry.muted, false)) entry.watch->set_events(EPOLLIN);
-    if (wiring_.now() < end) entry.space->resume_survey();
+    if (!slice.is_over()) entry.space->resume_survey();
     publish(entry);
   }
 }

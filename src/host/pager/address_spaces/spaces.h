@@ -6,6 +6,7 @@
 #include <absl/status/statusor.h>
 
 #include <array>
+#include <deque>
 #include <functional>
 
 #include "pager/address_spaces/kill_switch.h"
@@ -59,9 +60,14 @@ class Spaces final : public programs::ProcessObserver {
   // Logs a line, and writes it to the process's standard error. Only the first few of each process.
   void complain(AddressSpaceId id, const std::string& text);
 
+  // See Pager::limit_page_tables.
+  void limit_tables(int64_t most);
+  int64_t table_bytes() const { return table_bytes_; }
+
   // Settles the spaces that can be, and listens again to those whose late calls have returned.
   void poll();
   Time next_deadline() const;
+  bool has_exits_left() const { return !saved_.empty(); }  // for the next poll()
 
   // Pager::let_go. False unless the process's exit or exec waits for a save.
   bool excuse(programs::ProcessId process);
@@ -104,8 +110,9 @@ class Spaces final : public programs::ProcessObserver {
     std::weak_ptr<void> saving;  // its detaches wait for this, though its process was let go
     bool was_identified = false;
     bool muted = false;
-    bool rings_again = false;  // for a recount, since its own survey kept the answer from it
-    bool surveyed = false;     // since its events were last read
+    bool is_too_large = false;  // its owner was killed for its page tables
+    bool rings_again = false;   // for a recount, since its own survey kept the answer from it
+    bool surveyed = false;      // since its events were last read
     int complaints = 0;
 
     // Since the space last settled.
@@ -153,15 +160,14 @@ class Spaces final : public programs::ProcessObserver {
   KillSwitch kill_switch_;  // outlives the entries, or it would kill their owners
   size_t max_spaces_;
   uint64_t last_id_ = 0;
-  Time turn_;        // the last in which events were read,
-  Time turn_began_;  // and when that began
   std::vector<AddressSpaceId> unrecounted_;
   absl::flat_hash_map<sysv::KeySpaceId, std::vector<programs::ExitHold>>
       exiting_;  // their release is yet to begin
-  std::vector<programs::ExitHold> saved_;
+  std::deque<programs::ExitHold> saved_;
   absl::flat_hash_map<programs::ProcessId, Leaver> leavers_;
   absl::flat_hash_map<programs::ProcessId, EarlyLeaver> early_leavers_;
   WriterIndex writers_;
+  int64_t table_bytes_ = 0;
   absl::node_hash_map<AddressSpaceId, Entry> entries_;
   Rounds<AddressSpaceId> rounds_;
   absl::flat_hash_map<programs::ProcessId, AddressSpaceId> by_process_;

@@ -171,7 +171,8 @@ int Userfault::fill(uint64_t address, const void* page) {
     uffdio_copy arguments{.dst = address, .src = reinterpret_cast<uint64_t>(bytes.data()), .len = kPageSize};
     return ioctl(fd->get(), UFFDIO_COPY, &arguments) == 0 ? 0 : errno;
   };
-  return attempt(copy).value_or(EAGAIN);
+  // The page is charged to the program's cgroup, so the caller may have to swap others out first.
+  return bounded_(copy).value_or(EAGAIN);
 }
 
 // The kernel checks a copy's destination before it reads the source, and this source cannot be read.

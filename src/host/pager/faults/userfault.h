@@ -36,9 +36,6 @@ class Userfault {
     return way == Way::Aside ? bounded_(std::move(call)) : std::nullopt;
   }
 
-  // Whether attempt() would make a short call on this thread.
-  bool is_free() { return way_for(0) == Way::Here; }
-
   // attempt() for a series of requests, which `call` makes through the Userfault that it is given.
   template <class Call>
   auto attempt_series(Call call) -> std::optional<decltype(call(*this))> {
@@ -61,7 +58,7 @@ class Userfault {
   // Whether that call gives access to pages.
   bool is_late_to_map() const { return late_to_map_ && is_late(); }
 
-  // For calls that may wait for a file system as well.
+  // For whatever reads or fills the program's memory. Any page may have to come from swap or a file server.
   os::BoundedCaller& bounded() { return bounded_; }
 
   // Turns on the events of a program's userfaultfd, which must be new.

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/slice.h"
 #include "pager/futex/search_pace.h"
 
 namespace keyspan::pager {
@@ -136,6 +137,28 @@ std::optional<FutexWatch::Place> FutexWatch::place_at(Space& space, uint64_t add
   return Place{mapping->segment, mapping->page_at(address) * kPageSize + address % kPageSize};
 }
 
+void FutexWatch::visit_sleepers(programs::SleeperVisitor visit) {
+  for (const AddressSpaceId id : spaces_.ids()) {
+    Space& space = *spaces_.find(id);
+    const Spaces::Owner& owner = spaces_.owner(id);
+    const auto sleepers = owner.process != 0 ? probe_.sleepers_in(space.memory()) : std::nullopt;
+    if (!sleepers) continue;
+    for (const FutexSleeper& sleeper : *sleepers) {
+      const std::optional<Place> place = place_at(space, sleeper.address);
+      if (!place) continue;
+      visit({.uid = spaces_.user(id),
+             .pid = owner.pid,
+             .tid = static_cast<int32_t>(sleeper.thread),
+             .host_pid = owner.host_pid,
+             .space = spaces_.key_space(id),
+             .cause = programs::Cause::Lock,
+             .object = segments_.shmid(place->segment),
+             .which = static_cast<int64_t>(place->offset)},
+            sleeper.sleeps);
+    }
+  }
+}
+
 void FutexWatch::on_shift(Space& space) {
   if (space.userfault().state().users < 2) return;
   for (const pid_t thread : residents_.threads_in(space.id())) {
@@ -195,7 +218,11 @@ bool FutexWatch::poll() {
     cost_ = {};
     if (now >= residents_due_) refresh_residents();
   }
-  if (searching_) search_some();
+  if (!residents_.is_fresh()) {
+    for (const Slice slice(wiring_.loop.clock()); !residents_.is_fresh() && !slice.is_over();)
+      residents_.place_one();
+  }
+  if (searching_ && residents_.is_fresh()) search_some();
   return true;
 }
 
@@ -206,15 +233,17 @@ Time FutexWatch::next_deadline() const {
 
 void FutexWatch::search_some() {
   const Time start = wiring_.now();
-  while (wiring_.now() - start < kSlice && !(threads_left_.empty() && spaces_left_.empty())) {
+  while (wiring_.now() - start < kSlice && residents_.is_fresh() &&
+         !(threads_left_.empty() && spaces_left_.empty())) {
     if (!threads_left_.empty()) {
       const auto [id, thread] = threads_left_.back();
       threads_left_.pop_back();
       examine(id, thread);
       continue;
     }
-    examine(spaces_left_.back());
+    const AddressSpaceId id = spaces_left_.back();
     spaces_left_.pop_back();
+    examine(id);
   }
   // If the agent was preempted meanwhile, that is no cost of the search.
   cost_ += std::min(wiring_.now() - start, 2 * kSlice);
@@ -241,6 +270,7 @@ void FutexWatch::examine(AddressSpaceId id) {
     return;
   }
   refresh_residents();
+  if (!residents_.is_fresh()) return spaces_left_.push_back(id);
   for (const pid_t thread : residents_.threads_in(id)) threads_left_.emplace_back(id, thread);
 }
 

@@ -28,7 +28,7 @@ namespace keyspan::pager {
 class FutexWatch {
  public:
   FutexWatch(Wiring& wiring, Segments& segments, Spaces& spaces)
-      : wiring_(wiring), segments_(segments), spaces_(spaces), residents_(wiring, segments, spaces) {}
+      : wiring_(wiring), segments_(segments), spaces_(spaces), residents_(wiring, spaces) {}
 
   // None of these three calls the cache. The last two answer this object's own faults.
   void on_dropped(pages::SegmentId segment, pages::PageRange range);
@@ -44,6 +44,9 @@ class FutexWatch {
   // Whether a store to this word may be that of a sleeper which the watch has woken. Every node wakes its
   // own, where Linux might wake one in all, so such a store must take no right to write. True once for each.
   bool take_woken(pages::SegmentId segment, uint64_t offset);
+
+  // For a profile. It passes over spaces for which the probe has no answer.
+  void visit_sleepers(programs::SleeperVisitor visit);
 
   void search_soon() { next_search_ = std::min(next_search_, earliest_search_); }
 

@@ -24,7 +24,16 @@ struct signal_struct {
 struct pt_regs {
   unsigned long di, si, dx, orig_ax;
 };
+struct upid {
+  int nr;
+};
+struct pid {
+  unsigned level;
+  struct upid numbers[1];
+};
 struct task_struct {
+  struct pid* thread_pid;
+  unsigned long nvcsw;
   unsigned __state;
   void* stack;
   struct mm_struct* mm;
@@ -49,13 +58,21 @@ static int waits_on_shared_futex(const struct pt_regs* saved) {
   return (operation == FUTEX_WAIT || operation == FUTEX_WAIT_BITSET) && BPF_CORE_READ(saved, di) % 4 == 0;
 }
 
+static int own_id(const struct task_struct* task) {
+  const struct pid* pid = BPF_CORE_READ(task, thread_pid);
+  const struct upid* number =
+      (const void*)&pid->numbers + BPF_CORE_READ(pid, level) * bpf_core_type_size(struct upid);
+  return BPF_CORE_READ(number, nr);
+}
+
 static long look_at_thread(__u32 index, void* unused) {
   const struct task_struct* task = (const void*)call.at;
   const __u64 count = call.count;
   if ((__u64)BPF_CORE_READ(task, mm) != call.memory || count >= kMostSleepers) return 1;
   const struct pt_regs* saved = registers_of(task);
   if (BPF_CORE_READ(task, __state) != 0 && waits_on_shared_futex(saved)) {
-    call.sleepers[count] = (struct FutexSleeper){BPF_CORE_READ(saved, di), BPF_CORE_READ(saved, dx)};
+    call.sleepers[count] = (struct FutexSleeper){BPF_CORE_READ(saved, di), BPF_CORE_READ(saved, dx),
+                                                 own_id(task), BPF_CORE_READ(task, nvcsw)};
     ++call.count;
   }
   ++call.threads;

@@ -10,6 +10,8 @@ enum { kMostSleepers = 1024 };
 struct FutexSleeper {
   __u64 address;
   __u32 expected;
+  __u32 thread;  // the id that it sees
+  __u64 sleeps;  // that it has ever begun
 };
 
 struct SleepersCall {

@@ -9,10 +9,7 @@ namespace keyspan::pager {
 namespace {
 
 using x86::ahead::Region;
-using x86::ahead::Span;
 
-// A page of a file is taken to stay in memory for this long after it was read.
-constexpr Duration kPresence = 200ms;
 constexpr size_t kMostToCheck = 32;
 
 auto identity(const KernelMapping& mapping) {
@@ -26,11 +23,9 @@ void LiveProcess::begin(const Setting& setting) {
   setting_ = setting;
   refused_ = false;
   used_.clear();
-  anonymous_.clear();
   if (setting.on_loop != nullptr) return;
-  absl::erase_if(read_at_, [&](const auto& entry) { return setting.now - entry.second > kPresence; });
   listed_.clear();
-  if (!memory_) memory_ = os::open_proc(thread_, "mem");
+  if (!memory_ || !*memory_) memory_ = std::make_shared<os::Fd>(os::open_proc(thread_, "mem"));
 }
 
 void LiveProcess::list_mappings() {
@@ -74,7 +69,6 @@ Region LiveProcess::known_region(uint64_t address) {
   if (!now || now->readable == 0) return {};
   if (now->shared != 0) return {now->start, now->end, Region::Kind::Foreign, now->writable != 0};
   if (now->inode == 0 && now->writable != 0) {
-    anonymous_.push_back({now->start, now->end});
     return {now->start, now->end, setting_.alone ? Region::Kind::Steady : Region::Kind::Unsteady, true};
   }
   const auto known = known_.find(now->start);
@@ -93,19 +87,21 @@ Region LiveProcess::region(uint64_t address) {
 }
 
 bool LiveProcess::read_page(uint64_t address, char* out) {
-  const bool is_anonymous =
-      std::ranges::any_of(anonymous_, [&](Span span) { return span.start <= address && address < span.end; });
-  if (setting_.on_loop != nullptr) {
-    const auto last = read_at_.find(address);
-    const bool is_present =
-        is_anonymous || (last != read_at_.end() && setting_.now - last->second <= kPresence);
-    refused_ = refused_ || !is_present || !memory_ || !setting_.on_loop->is_free();
-    if (refused_) return false;
+  using Page = std::array<char, pages::kPageSize>;
+  const auto read = [memory = memory_, address]() -> std::optional<Page> {
+    Page page;
+    const ssize_t size = pread(memory->get(), page.data(), page.size(), static_cast<off_t>(address));
+    return size == std::ssize(page) ? std::optional(page) : std::nullopt;
+  };
+  std::optional<std::optional<Page>> page;
+  if (setting_.on_loop == nullptr) {
+    page = read();
+  } else if (!refused_ && memory_ && *memory_) {
+    page = setting_.on_loop->bounded()(read);
   }
-  if (pread(memory_.get(), out, pages::kPageSize, static_cast<off_t>(address)) != pages::kPageSize)
-    return false;
-  if (!is_anonymous) read_at_[address] = setting_.now;
-  return true;
+  refused_ |= !page;
+  if (page && *page) std::ranges::copy(**page, out);
+  return page && *page;
 }
 
 }  // namespace keyspan::pager

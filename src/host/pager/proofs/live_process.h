@@ -16,7 +16,6 @@ class LiveProcess final : public x86::ahead::Process {
   struct Setting {
     bool alone = false;  // nobody but the thread writes its private memory
     std::span<const Mapping> segments;
-    Time now;
 
     // For a proof on the loop, which is refused whatever the program could make it wait for. Without this,
     // any call may wait for ever.
@@ -50,9 +49,8 @@ class LiveProcess final : public x86::ahead::Process {
 
   const pid_t thread_;
   ProcessMappings mappings_;
-  os::Fd memory_;
-  absl::flat_hash_map<uint64_t, Known> known_;   // private mappings, by their starts
-  absl::flat_hash_map<uint64_t, Time> read_at_;  // by page
+  std::shared_ptr<os::Fd> memory_;              // with a read that is late
+  absl::flat_hash_map<uint64_t, Known> known_;  // private mappings, by their starts
 
   absl::flat_hash_set<uint64_t> lately_;  // an address in each mapping that proofs have used
 
@@ -60,7 +58,6 @@ class LiveProcess final : public x86::ahead::Process {
   Setting setting_;
   bool refused_ = false;
   std::vector<x86::ahead::Region> checked_, listed_, used_;
-  std::vector<x86::ahead::Span> anonymous_;
 };
 
 }  // namespace keyspan::pager

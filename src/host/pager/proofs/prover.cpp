@@ -84,8 +84,8 @@ void Prover::prove(const pages::Fault& fault, Space& space, HostThread host, uid
     x86::ahead::Effort effort = plan->effort;
     effort.most = kMostStepsOnLoop;
     effort.may_survey = false;
-    const x86::ahead::Proof proof = thread.tools->prove(
-        *start, address, effort, {.segments = segments, .now = wiring_.now(), .on_loop = &space.userfault()});
+    const x86::ahead::Proof proof =
+        thread.tools->prove(*start, address, effort, {.segments = segments, .on_loop = &space.userfault()});
     if (proof.steps < effort.most && !thread.tools->process.was_refused()) {
       if (!has_slept(fault.thread, *start)) return done_(fault, std::nullopt);
       return done_(fault, accept(thread, proof, segments));
@@ -96,8 +96,8 @@ void Prover::prove(const pages::Fault& fault, Space& space, HostThread host, uid
   thread.tools->process.check_mappings(is_alone(*start));
   const std::shared_ptr<Job> job(new Job{fault, space.id(), user, wiring_.now() + kPatience, *start,
                                          std::move(segments), std::move(thread.tools)});
-  const bool began = pool_.run([job, address, effort = plan->effort, now = wiring_.now()] {
-    job->proof = job->tools->prove(job->start, address, effort, {.segments = job->segments, .now = now});
+  const bool began = pool_.run([job, address, effort = plan->effort] {
+    job->proof = job->tools->prove(job->start, address, effort, {.segments = job->segments});
     job->done = true;
   });
   began ? jobs_.push_back(job) : done_(fault, Prospect());

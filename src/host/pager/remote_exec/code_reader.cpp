@@ -19,8 +19,6 @@ constexpr size_t kMaxKnown = 4096;
 constexpr uint64_t kBytesBefore = 192;
 constexpr uint64_t kBytesAfter = 320;
 
-constexpr size_t kMaxPresent = 64;
-
 bool is_writable(ProcessMappings& mappings, uint64_t address) {
   return mappings.at(address).value_or(KernelMapping{}).writable != 0;
 }
@@ -43,13 +41,7 @@ std::string CodeReader::read_memory(Space& space, Files& files, x86::ahead::Span
         0, pread(memory->get(), bytes.data(), bytes.size(), static_cast<off_t>(span.start))));
     return bytes;
   };
-  const std::array pages = {span.start / kPageSize, (span.end - 1) / kPageSize};
-  if (files.present.contains(pages[0]) && files.present.contains(pages[1]))
-    return space.userfault().attempt(read).value_or("");
-  std::string bytes = space.userfault().bounded()(read).value_or("");
-  if (files.present.size() >= kMaxPresent) files.present.clear();
-  if (!bytes.empty()) files.present.insert({pages[0], (span.start + bytes.size() - 1) / kPageSize});
-  return bytes;
+  return space.userfault().bounded()(read).value_or("");
 }
 
 // Narrows `span` to what is known to be executable: the page at `rip`, and others of the same mapping.
@@ -61,7 +53,6 @@ std::string CodeReader::read_code(Space& space, Files& files, x86::ahead::Span& 
   }
   span = {std::clamp<uint64_t>(span.start, code.start, rip),
           std::clamp<uint64_t>(span.end, rip + 1, code.end)};
-  files.present.insert(rip / kPageSize);
   return read_memory(space, files, span);
 }
 
@@ -148,7 +139,7 @@ CodeReader::Files& CodeReader::files_of(AddressSpaceId space, HostThread host) {
   if (threads_.size() >= kMaxThreads && !threads_.contains({space, thread})) threads_.erase(threads_.begin());
   Files& files = threads_[{space, thread}];
   if (files.thread == 0) {
-    files = {thread, std::make_shared<os::Fd>(), {}, ThreadRegisters(thread), ProcessMappings(host.process)};
+    files = {thread, std::make_shared<os::Fd>(), ThreadRegisters(thread), ProcessMappings(host.process)};
   }
   files.used = true;
   return files;
@@ -167,10 +158,7 @@ std::shared_ptr<const x86::Translation> CodeReader::translate(const x86::Code& c
 
 void CodeReader::sweep() {
   absl::erase_if(threads_, [](const auto& entry) { return !entry.second.used; });
-  for (auto& [key, files] : threads_) {
-    files.used = false;
-    files.present.clear();
-  }
+  for (auto& [key, files] : threads_) files.used = false;
 }
 
 }  // namespace keyspan::pager

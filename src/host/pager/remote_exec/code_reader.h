@@ -56,8 +56,7 @@ class CodeReader {
  private:
   struct Files {
     pid_t thread = 0;
-    std::shared_ptr<os::Fd> memory;         // with a read that is late
-    absl::flat_hash_set<uint64_t> present;  // pages that have been read since the last sweep
+    std::shared_ptr<os::Fd> memory;  // with a read that is late
     ThreadRegisters registers;
     ProcessMappings mappings;
     bool used = false;

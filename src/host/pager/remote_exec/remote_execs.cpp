@@ -26,6 +26,9 @@ constexpr Duration kLongestDeath = pages::kLongestExecution + 100ms;
 // Only SIGKILL ends a ptrace stop, so a thread that is held for longer is checked for other fatal signals.
 constexpr Duration kLongHold = 100ms;
 
+constexpr uint64_t kLateInARow = 3;
+constexpr Duration kLatenessMemory = 1min;
+
 constexpr uint64_t k64BitCode = 0x33;
 constexpr uint64_t kSingleStepFlag = 1 << 8;
 constexpr uint64_t kResumeFlag = 1 << 16;  // set by the fault, for the instruction that is now done
@@ -137,8 +140,15 @@ void RemoteExecs::finish(const pages::Fault& fault, const std::optional<x86::Reg
   const auto found = execs_.find(fault.thread);
   if (found == execs_.end()) return;
   if (registers && found->second.killed_at == kNever) unpack(found->second, *registers);
-  // Over so slow a path, the next remote execution could be late too.
-  let_go(fault.thread, !registers && found->second.sent < wiring_.now() - pages::kLongestExecution / 2);
+  // Over a slow path, the next remote execution would be late too. But one stall makes all nodes' late at
+  // once, and if all then fetched the page, it would visit each in turn.
+  const Time now = wiring_.now();
+  if (registers) late_.erase(fault.thread);
+  if (registers || found->second.sent >= now - pages::kLongestExecution / 2)
+    return let_go(fault.thread, false);
+  Lateness& late = late_[fault.thread];
+  late = {late.in_a_row + 1, now};
+  let_go(fault.thread, late.in_a_row >= kLateInARow);
 }
 
 void RemoteExecs::cancel(uint32_t thread) {
@@ -155,6 +165,8 @@ void RemoteExecs::let_go(uint32_t thread, bool needs_page) {
 
 void RemoteExecs::sweep() {
   code_.sweep();
+  absl::erase_if(late_,
+                 [&](const auto& entry) { return entry.second.last < wiring_.now() - kLatenessMemory; });
   std::vector<uint32_t> doomed;
   std::vector<uint32_t> gone;
   for (auto& [thread, exec] : execs_) {

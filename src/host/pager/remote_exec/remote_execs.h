@@ -47,6 +47,11 @@ class RemoteExecs {
     std::vector<uint8_t> vector_area;  // only if the code uses vectors
   };
 
+  struct Lateness {
+    uint64_t in_a_row = 0;
+    Time last;
+  };
+
   RemoteExec& exec_of(pid_t host_thread);
   void on_stop(pid_t host_thread, bool held);
   void on_killed(pid_t host_thread);
@@ -60,6 +65,7 @@ class RemoteExecs {
   CodeReader code_;
   ThreadStops stops_;
   absl::flat_hash_map<uint32_t, RemoteExec> execs_;  // by Fault::thread
+  absl::flat_hash_map<uint32_t, Lateness> late_;     // the same
 };
 
 }  // namespace keyspan::pager

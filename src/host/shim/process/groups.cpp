@@ -1,5 +1,6 @@
 #include "shim/process/groups.h"
 
+#include <fcntl.h>
 #include <sys/ioctl.h>
 
 #include "shim/process/process.h"
@@ -25,14 +26,6 @@ long id_of(Circle circle, pid_t pid) {
   return result == 0 ? outside_id(circle, pid) : result;
 }
 
-// The kernel cannot be told of an outside group, so a process can only stay in one.
-long join_group(pid_t pid, pid_t group) {
-  return (is_outside_id(group) || may_have_spread()) && marked(SYS_getpgid, pid) == 0 &&
-                 outside_id(Circle::Group, pid) == group
-             ? 0
-             : marked(SYS_setpgid, pid, group);
-}
-
 // Any other terminal that answers is the caller's own.
 bool is_master(int terminal) {
   int number = 0;
@@ -46,6 +39,39 @@ long ask_terminal(int terminal, uint32_t request, pid_t* id) {
   if (failed(outside)) return outside;
   *id = outside;
   return 0;
+}
+
+// The standard descriptor whose terminal's foreground is the process's LedGroup. None in a pipeline, whose
+// other members are in that group too.
+std::optional<int> terminal_held_by(pid_t pid) {
+  std::optional<int> held;
+  for (int descriptor = 0; descriptor <= STDERR_FILENO && !held; ++descriptor) {
+    pid_t foreground = 0;
+    if (ask_terminal(descriptor, TIOCGPGRP, &foreground) == 0 && is_outside_id(foreground) &&
+        foreground == outside_group_led_by(pid))
+      held = descriptor;
+  }
+  for (int descriptor = 0; descriptor <= STDERR_FILENO && held; ++descriptor) {
+    if (marked(SYS_fcntl, descriptor, F_GETPIPE_SZ) > 0) held.reset();
+  }
+  return held;
+}
+
+// The kernel cannot be told of an outside group, so a process can only stay in one. One that leaves its
+// LedGroup for a group of its own would stay in it on Linux, so it keeps the terminal. See enter/terminal.h.
+long join_group(pid_t pid, pid_t group) {
+  if ((is_outside_id(group) || may_have_spread()) && marked(SYS_getpgid, pid) == 0 &&
+      outside_id(Circle::Group, pid) == group)
+    return 0;
+  const pid_t self = marked(SYS_getpid);
+  const bool leads = (pid == 0 || pid == self) && (group == 0 || group == self) && marked(SYS_getppid) == 0;
+  const std::optional<int> terminal = leads ? terminal_held_by(0) : std::nullopt;
+  const long result = marked(SYS_setpgid, pid, group);
+  if (result == 0 && terminal) {
+    const SignalsBlocked blocked;  // SIGTTOU
+    marked(SYS_ioctl, *terminal, TIOCSPGRP, &self);
+  }
+  return result;
 }
 
 // Likewise, a terminal can only stay with an outside group.
