@@ -701,3 +701,23 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A move of a head doubled a time-out](bugs/time-out-starts-again.md)
 - [A post passed a sleeper that had been shown asleep](bugs/unseen-sleeper-hides-post.md)
 - [Three handlers that looked harmless ended a proven loop](bugs/handler-spoils-proof.md)
+- [An agent grew with every lock that was used](bugs/agent-memory-grows.md)
+- [Writing a matrix's column got its readers' node expelled](bugs/column-write-expels.md)
+- [A freeze killed a node with 12,000 idle processes](bugs/crowd-outlasts-fence.md)
+- [`ipcs` could spin for ever](bugs/crowded-ipcs-hangs.md)
+- [A dump to /dev/null reported no lost pages](bugs/dump-to-null-hides-loss.md)
+- [A firewall at one node got another expelled](bugs/firewall-expels-healthy-node.md)
+- [A program's greeting could stall the agent](bugs/first-call-stalls-agent.md)
+- [Many signals for groups got a node expelled](bugs/group-kills-expel.md)
+- [A short stall held a hot page's users for seconds](bugs/hot-pages-stall-at-scale.md)
+- [A program lost its terminal at `setpgid(0, 0)`](bugs/leader-loses-terminal.md)
+- [A long table of mounts stalled the agent](bugs/mount-table-stalls-agent.md)
+- [Thousands of new processes got a node expelled](bugs/new-processes-expel.md)
+- [Without AES-NI the agent died with no message](bugs/no-aes-kills-agent.md)
+- [Programs' page tables got an agent killed for memory](bugs/page-tables-kill-agent.md)
+- [A profile took a sleep on a POSIX lock for work](bugs/profile-hides-lock-wait.md)
+- [A user's FIFO held up root's profile](bugs/profile-waits-for-users-fifo.md)
+- [`keyspan ps` left out a process whose first thread had ended](bugs/ps-omits-live-process.md)
+- [The exit of 900 readers got their node expelled](bugs/readers-exit-expels.md)
+- [A freeze killed a node with thousands of sleeping calls](bugs/sleepers-outlast-thaw.md)
+- [One program's slow page stalled the agent](bugs/stalled-library-expels-node.md)
