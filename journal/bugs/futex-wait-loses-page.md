@@ -99,5 +99,5 @@ From 2.41, glibc makes all cancellable calls from one instruction, whose address
 These waits still take the right to write when they restart. `test_nor_does_one_with_no_address_space_to_spare` is expected to fail under a filter.
 
 - No view of one page is made for a thread with its own seccomp filter, in a process with no address space left, or beyond the 1,024th or 1/256 of the limit.
-- In a static or musl program, libc stores to its lock again when a handler ends a timed wait, or lacks `SA_RESTART`. `test_nor_does_one_that_libc_would_begin_again` is expected to fail there. So does an old glibc's wait for a length of time, and a condition before 2.21, or one that is followed by an `int` of 128.
+- In a static or musl program, libc stores to its lock again when a handler ends a timed wait, or lacks `SA_RESTART`. `test_nor_does_one_that_libc_would_begin_again` is expected to fail there. So does an old glibc's wait for a length of time, and a condition before 2.21, or one whose next two words are a number other than 0 and then 128, as a semaphore's are.
 - A function that has a debugger's breakpoint at the first `shmat` is left alone. So is a site with no room for a jump, in a process that has threads by then.

@@ -13,4 +13,4 @@
 **Cost.** At most one more system call after a handler.
 
 **What is left.** In a static or musl program, nothing tells libc's waits from the program's own. That stays in [futex-wait-loses-page](futex-wait-loses-page.md#what-is-left).
-A model tester also found that a condition variable is taken for a semaphore if the `int` after it is 128.
+A model tester also found that a condition variable was taken for a semaphore if the `int` after it was 128. The shape now includes a count of waiters that is not 0, and the test has that `int`. Other data can still match.

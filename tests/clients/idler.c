@@ -22,6 +22,7 @@ static struct {
   _Alignas(4096) sem_t semaphore;
   pthread_mutex_t mutex;
   pthread_cond_t condition;
+  int capacity;  // 128, which a semaphore has this far beyond its word
   pthread_barrier_t barrier;
   pthread_rwlock_t rwlock;
   int datum;
@@ -49,6 +50,7 @@ static int make(size_t size) {
     sem_init(&pages[kind].semaphore, 1, 0);
     pthread_mutex_init(&pages[kind].mutex, &mutex);
     pthread_cond_init(&pages[kind].condition, &condition);
+    pages[kind].capacity = 128;
     pthread_barrier_init(&pages[kind].barrier, &barrier, 2);
     pthread_rwlock_init(&pages[kind].rwlock, &rwlock);
     if (kind != kCondition) pthread_mutex_lock(&pages[kind].mutex);

@@ -130,11 +130,15 @@ long wait(const programs::SystemCall& call, CallMaker make) {
   return again == 0 || again == -EAGAIN ? 0 : result;
 }
 
-// A semaphore sleeps on 0. From glibc 2.21, the third word of a shared one is 128.
+// A semaphore sleeps on 0. From glibc 2.21, its second word counts its waiters, and the third is 128 if it is
+// shared.
 bool may_be_semaphore(uintptr_t word, uint32_t expected) {
   constexpr long kShared = 128;
+  const auto look = [&](size_t index, long value) {
+    return compare(word + index * sizeof(uint32_t), value, FUTEX_BITSET_MATCH_ANY);
+  };
   return expected == 0 && (std::string_view(gnu_get_libc_version()) < "2.21" ||
-                           compare(word + 2 * sizeof(uint32_t), kShared, FUTEX_BITSET_MATCH_ANY) != -EAGAIN);
+                           (look(2, kShared) != -EAGAIN && look(1, 0) != -ETIMEDOUT));
 }
 
 // Of libc's waits, a handler ends only a semaphore's. For any other, libc would store to the lock and sleep
