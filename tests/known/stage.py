@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import select
 import sys
 
 import pytest
@@ -38,3 +39,7 @@ def stage(folder, nodes=4, settings=LONG_LEASE):
             yield Stage(cluster, folder)
         finally:
             cluster.drill("heal")
+
+
+def answers(puppet, seconds):
+    return bool(select.select([puppet.link], [], [], seconds)[0])

@@ -1,7 +1,6 @@
 """Open bugs that lose data. Each test states what should hold, and is expected to fail."""
 
 import os
-import select
 import shlex
 import signal
 import subprocess
@@ -10,14 +9,15 @@ from pathlib import Path
 
 import pytest
 from localcluster import eventually
-from stage import PROGRAMS, stage
+from stage import PROGRAMS, answers, stage
 from support import comes_true
-from test_ends import HOLD, VICTIM
+from test_ends import HOLD, SUSPECTED, VICTIM
 from test_escapes import FUSE, with_fuse
 from test_known_issues import known
 from test_leaving import agent_pid
 from weather import Weather
 
+VICTIMS_ADDRESS = f"127.1.0.{100 + VICTIM}"
 LINUX = tuple(int(part) for part in os.uname().release.split(".")[:2])
 
 
@@ -38,7 +38,7 @@ def test_a_message_outlasts_a_machine_on_which_no_receive_returned_it(tmp_path):
         queue = world.queue(lambda chain: VICTIM not in chain)
         world.victim.begin(f"msgrcv({queue})")
         world.settle(world.victim)
-        with Weather(world.machines, "--delay-ms", 100, source=f"127.1.0.{100 + VICTIM}"):
+        with Weather(world.machines, "--delay-ms", 100, source=VICTIMS_ADDRESS):
             world.observer.begin(f"msgsnd({queue})")
             time.sleep(0.05)  # the claim is on its way
             os.kill(agent_pid(world.machines, VICTIM), signal.SIGKILL)
@@ -48,16 +48,39 @@ def test_a_message_outlasts_a_machine_on_which_no_receive_returned_it(tmp_path):
 
 
 @known("killed-receiver-takes-message", is_race=True)
-def test_a_receiver_that_is_killed_while_its_node_cannot_send_takes_no_later_message(tmp_path):
+def test_a_receiver_that_is_killed_while_its_node_sends_late_takes_no_later_message(tmp_path):
     with stage(tmp_path) as world:
         queue = world.queue(lambda chain: VICTIM not in chain)
         world.victim.begin(f"msgrcv({queue})")
         world.settle(world.victim)
-        with world.slow(0.3, fault=("cut", VICTIM, "--one-way")):
+        with Weather(world.machines, "--delay-ms", 150, source=VICTIMS_ADDRESS):
             world.victim.kill_unseen()
             time.sleep(0.05)
             world.observer(f"msgsnd({queue})")
         world.victim.result()
+        assert world.observer(f"queued({queue})") == 1
+
+
+@known("killed-receiver-takes-message", is_race=True)
+@pytest.mark.parametrize("before", ["signalled", "passed over"])
+def test_a_receiver_whose_process_exits_during_a_cut_takes_no_later_message(tmp_path, before):
+    with stage(tmp_path) as world:
+        queue, victim, number = world.queue(lambda chain: VICTIM not in chain), world.victim, int(signal.SIGUSR1)
+        victim(f"libc.signal({number}, libc.getpid), in_thread(lambda: msgrcv({queue}))")
+        world.settle(victim)
+        if before == "passed over":
+            with world.slow(2 * SUSPECTED):
+                time.sleep(SUSPECTED)
+                world.observer(f"msgsnd({queue}), msgrcv({queue}, NOWAIT)")
+            time.sleep(4)  # until its node is trusted again
+        with world.slow(1):
+            if before == "signalled":
+                victim(f"libc.pthread_kill(ctypes.c_ulong(threading.enumerate()[-1].ident), {number})")
+            time.sleep(0.1)
+            victim.begin("os._exit(0)")
+            time.sleep(0.6)
+            world.observer(f"msgsnd({queue})")
+        victim.result()
         assert world.observer(f"queued({queue})") == 1
 
 
@@ -74,7 +97,7 @@ def test_a_lock_does_not_pass_on_while_its_holders_write_is_on_the_way_to_a_file
                 eventually((tmp_path / "server.waiting").exists)
                 world.machines.drill("cut", VICTIM)
                 world.observer.begin(f"semop({lock}, {HOLD})")
-                assert not select.select([world.observer.link], [], [], 60)[0]
+                assert not answers(world.observer, 60)
             finally:
                 gate.unlink()
                 world.machines.drill("heal")

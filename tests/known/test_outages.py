@@ -1,14 +1,18 @@
 """Open bugs that hold up programs or commands. Each test states what should hold, and is expected to fail."""
 
+import json
 import os
 import shutil
 import tempfile
+import time
 
-from localcluster import LocalCluster
-from stage import PYTHON, heavy
-from support import PATIENCE, PIPES, comes_true, read_line
+from localcluster import LocalCluster, eventually, run_checked
+from stage import PYTHON, answers, heavy, stage
+from support import PATIENCE, PIPES, comes_true, configured, in_network, read_line
+from test_ends import SUSPECTED, VICTIM
 from test_known_issues import known
 
+COUNCIL = "127.1.0.150,127.1.0.151,127.1.0.152"
 LOADER = """
 import ctypes, os, sys, time
 libc, size = ctypes.CDLL(None), 8 << 20
@@ -21,12 +25,69 @@ while os.preadv(file, [part], 0):
 """
 
 
+@known("look-holds-waker", is_race=True)
+def test_a_post_passes_over_a_suspected_sleeper_that_nobody_has_looked_at(tmp_path):
+    with stage(tmp_path) as world:
+        id, seen = world.set(0, 0), world.spawn(0)
+        for sleeper, number in (world.victim, 0), (seen, 1), (world.spawn(1), 0):
+            sleeper.begin(f"semop({id}, ({number}, -1, 0))")
+            world.settle(sleeper)
+        eventually(lambda: world.observer(f"state({seen.pid})") == "S")
+        world.machines.drill("cut", VICTIM)
+        time.sleep(SUSPECTED)
+        world.observer.begin(f"semop({id}, (0, 1, 0))")
+        assert answers(world.observer, 3)
+
+
+@known("quick-stop-reports-stall", is_race=True)
+def test_a_stop_beside_a_node_that_is_draining_succeeds(agents):
+    everyone = range(150, 153)
+    for byte in everyone:
+        agents.start(byte, COUNCIL)
+    agents.await_service(*everyone)
+    agents.keyspan(152, "run", "--", "sh", "-c", "sleep 600 >/dev/null 2>&1 &")
+    agents.keyspan(152, "drain", "--no-wait")
+    eventually(lambda: sum(node["copies"] > 0 for node in json.loads(agents.keyspan(150, "status", "--json").stdout)["nodes"]) == 2)
+    time.sleep(3)
+    agents.running[151].terminate()
+    assert agents.running[151].wait(3 * PATIENCE) == 0
+
+
+@heavy
+@known("refused-agent-holds-stop", is_race=True)
+def test_stops_end_though_an_agent_has_come_back_with_other_settings(agents, folder):
+    everyone = range(150, 153)
+    for byte in everyone:
+        agents.start(byte, COUNCIL)
+    agents.await_service(*everyone)
+    old = dict(agents.running)
+    for agent in old.values():
+        agent.terminate()
+    first, *_ = eventually(lambda: [byte for byte in everyone if old[byte].poll() is not None], 3 * PATIENCE)
+    (folder / "new.toml").write_text("pids_per_node = 20000\n")
+    agents.start(first, COUNCIL, boot=["sh", "-c", f'exec "$@" --config {folder}/new.toml', "sh"], first_start=False)
+    assert comes_true(lambda: all(agent.poll() is not None for agent in old.values()), 100)
+
+
+@heavy
+@known("udp-only-leader-stays", is_race=True)
+def test_calls_go_on_after_a_crash_while_the_leaders_tcp_is_blocked(tmp_path):
+    with configured(tmp_path, 5, "copies = 3\n") as cluster:
+        leader = cluster.status()["leader"].partition(":")[0]
+        rules = "add table ip wall\nadd chain ip wall in { type filter hook input priority 0; }\n"
+        rules += "".join(f"add rule ip wall in ip {side} {leader} meta l4proto tcp drop\n" for side in ("saddr", "daddr"))
+        run_checked([*in_network(cluster), "/usr/sbin/nft", "-f", "-"], input=rules)
+        cluster.drill("crash", 4)
+        calls = cluster.start(3, ["perl", "-e", "semop(semget($_, 1, 01600), pack 's3', 0, 1, 0) or die for 1..50"])
+        assert comes_true(lambda: calls.poll() == 0, 60)
+
+
 @heavy
 @known("restart-needs-substitutes-logs", is_race=True)
 def test_a_cluster_that_was_stopped_one_by_one_starts_with_the_listed_machines_logs(agents, folder):
-    everyone, council = range(150, 156), "127.1.0.150,127.1.0.151,127.1.0.152"
+    everyone = range(150, 156)
     for byte in everyone:
-        agents.start(byte, council)
+        agents.start(byte, COUNCIL)
     agents.await_service(*everyone)
     for byte in everyone[:-1]:
         agents.running[byte].terminate()
@@ -36,7 +97,7 @@ def test_a_cluster_that_was_stopped_one_by_one_starts_with_the_listed_machines_l
     for byte in everyone[3:]:
         shutil.rmtree(folder / f"{byte}/data")
     for byte in everyone:
-        agents.start(byte, council, first_start=False)
+        agents.start(byte, COUNCIL, first_start=False)
     assert comes_true(lambda: agents.status(150).get("serving"), 25)
 
 

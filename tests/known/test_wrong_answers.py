@@ -1,18 +1,18 @@
 """Open bugs that give a wrong answer. Each test states what should hold, and is expected to fail."""
 
 import contextlib
-import select
 import signal
 import subprocess
 import sys
 import time
 
 from localcluster import BIN, BareKernel, LocalCluster, eventually, run_checked
-from stage import PROGRAMS, PYTHON, stage
+from stage import PROGRAMS, PYTHON, answers, stage
 from support import PERL, PIPES, read_line
 from test_ends import VICTIM
 from test_keys import Machines
 from test_known_issues import known
+from test_named_semaphores import PER_MACHINE
 
 TEN_DAYS = "864000"
 
@@ -43,7 +43,7 @@ def test_a_call_waits_on_a_minority_that_has_both_copies(tmp_path):
         world.machines.drill("cut", "3,4")
         time.sleep(1)
         world.victim.begin(f"msgsnd({queue})")
-        assert not select.select([world.victim.link], [], [], 3)[0]
+        assert not answers(world.victim, 3)
 
 
 @known("one-signal-fails-all", is_race=True)
@@ -68,7 +68,7 @@ def test_a_brief_stop_just_after_a_thaw_interrupts_a_semop(tmp_path):
             sleeper.signal(signal.SIGSTOP)
             sleeper.signal(signal.SIGCONT)
         cluster.drill("resume", VICTIM)
-        assert select.select([sleeper.link], [], [], 3)[0] and sleeper.result() == "EINTR"
+        assert answers(sleeper, 3) and sleeper.result() == "EINTR"
 
 
 @known("maps-inode-not-id")
@@ -119,3 +119,10 @@ def test_two_names_of_a_local_file_give_one_key_on_two_machines():
             machines.outside(node, "touch /var/lib/first; ln /var/lib/first /var/lib/second")
             keys.add(machines.run(node, ["perl", "-MIPC::SysV=ftok", "-e", f"print ftok('/var/lib/{name}', 1) // die"]).stdout)
     assert len(keys) == 1
+
+
+@known("semaphore-guessed-local")
+def test_a_named_semaphore_of_a_program_with_no_segment_is_created_once():
+    with LocalCluster(2) as cluster:
+        outcomes = [cluster.run(node, [PER_MACHINE, "open:/lock:cx:0600:1"]).stdout.strip() for node in (0, 1)]
+    assert outcomes == ["0", "EEXIST"]
