@@ -6,6 +6,7 @@ foreach(program audience hog ledger mover puppet sweeper taker teller remote_exe
 endforeach()
 
 add_executable(memory_teller-static teller.cpp)
+target_include_directories(memory_teller-static PRIVATE ${KEYSPAN_HEADERS})
 target_compile_options(memory_teller-static PRIVATE -fno-sanitize=all)
 target_link_options(memory_teller-static PRIVATE -fno-sanitize=all -static)
 

@@ -14,7 +14,11 @@
 #include <cstdint>
 #include <cstdio>
 #include <cstdlib>
+#include <string>
 #include <string_view>
+
+#include "shim/process/process.h"
+#include "shim/runtime/kernel.h"
 
 namespace {
 
@@ -86,6 +90,7 @@ void attach() {
   if (way.starts_with("lent-")) lend_flag();
   if (way == "lent-before-attach") attach();
   for (uint64_t left = kPages, number = 0; left > 0; --left, number = page(number)) (&page(number))[1] = 1;
+  if (way == "answered-call") keyspan::shim::raw(SYS_getppid, keyspan::shim::kAskForOutsideParent);
   *flag = 1;
   if (way == "pipe") must(write(channel[1], "", 1), "write");
   while (letter[0] == 0) continue;
@@ -98,6 +103,16 @@ uint64_t inspect(pid_t child) {
   const iovec there{const_cast<uint64_t*>(flag), sizeof(value)};
   must(process_vm_readv(child, &here, 1, &there, 1, 0), "process_vm_readv");
   return value;
+}
+
+void store_through(pid_t child) {
+  uint64_t value = 1;
+  const iovec here{&value, sizeof(value)};
+  const iovec there{const_cast<uint64_t*>(&page(100) + 1), sizeof(value)};
+  if (way == "store-by-call")
+    return void(must(process_vm_writev(child, &here, 1, &there, 1, 0), "process_vm_writev"));
+  const int memory = open(("/proc/" + std::to_string(child) + "/mem").c_str(), O_WRONLY);
+  must(pwrite(memory, &value, sizeof(value), reinterpret_cast<off_t>(there.iov_base)), "pwrite");
 }
 
 void await(Word& word) {
@@ -115,9 +130,12 @@ void learn(pid_t child) {
       must(tee(channel[0], copy[1], 1, 0), "tee");
       must(read(copy[0], bytes, 1), "read");
     }
-  } else if (way == "inspection" || way == "blocked-write") {
+  } else if (way.starts_with("store-")) {
     while (inspect(child) == 0) usleep(1000);
-    for (size_t left = way == "inspection" ? 0 : sizeof(letter); left > 0;)
+    store_through(child);
+  } else if (way == "inspection" || way == "answered-call" || way == "blocked-write") {
+    while (inspect(child) == 0) usleep(1000);
+    for (size_t left = way == "blocked-write" ? sizeof(letter) : 0; left > 0;)
       left -= must(read(channel[0], bytes, sizeof(bytes)), "read");
   } else {
     await(way == "other-node" ? relayed_flag() : *flag);

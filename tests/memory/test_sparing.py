@@ -3,6 +3,7 @@
 import select
 import subprocess
 
+import pytest
 from localcluster import BIN
 
 TELLER = BIN / "memory_teller"
@@ -35,6 +36,11 @@ def test_a_crash_loses_no_page_whose_writer_told_of_it_before_a_release(waiting)
 
 def test_a_release_leaves_out_a_process_that_has_told_nobody(cluster):
     assert write_and_release(cluster, 1, "inspection") < PAGES
+
+
+@pytest.mark.parametrize("way", ["answered-call", "store-by-call", "store-by-file"])
+def test_a_silence_ends_without_a_call_that_enters_the_kernel(cluster, way):
+    assert write_and_release(cluster, 1, way) >= PAGES
 
 
 def test_a_static_program_that_lent_memory_before_its_first_attach_is_never_silent(cluster):

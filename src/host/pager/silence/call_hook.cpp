@@ -24,7 +24,7 @@ Info describe(int descriptor, Info info = {}) {
 
 }  // namespace
 
-std::optional<CallHook> CallHook::attach(int program, int marks) {
+std::optional<CallHook> CallHook::attach(const char* tracepoint, int program, int marks) {
   const uint64_t network = programs::proc::namespace_of(gettid(), "net");
   for (uint32_t id = 0; bpf_link_get_next_id(id, &id) == 0;) {
     std::optional<CallHook> hook = open(id, program);
@@ -34,7 +34,7 @@ std::optional<CallHook> CallHook::attach(int program, int marks) {
   hook.program_ = own(fcntl(program, F_DUPFD_CLOEXEC, 0));
   hook.marks_ = own(fcntl(marks, F_DUPFD_CLOEXEC, 0));
   if (!hook.program_ || !hook.set_mark(kNetwork, network)) return std::nullopt;
-  hook.link_ = own(bpf_raw_tracepoint_open("sys_enter", program));
+  hook.link_ = own(bpf_raw_tracepoint_open(tracepoint, program));
   return hook.link_ ? std::optional(std::move(hook)) : std::nullopt;
 }
 

@@ -7,14 +7,14 @@
 
 namespace keyspan::pager {
 
-// A hook on the kernel's entry, which clears an address space's mark at each of its system calls.
+// A hook on one of the kernel's tracepoints, which clears an address space's mark when its silence ends.
 //
 // Each hook slows every program on the machine, so the agents of a local cluster share one. It is detached
 // when the last of them lets it go.
 class CallHook {
  public:
   // Joins a hook with the same program that was attached from this network namespace, or else attaches one.
-  static std::optional<CallHook> attach(int program, int marks);
+  static std::optional<CallHook> attach(const char* tracepoint, int program, int marks);
 
   bool set_mark(uint64_t memory, uint64_t mark) const;
   uint64_t mark_of(uint64_t memory) const;  // 0 if it has none

@@ -77,7 +77,7 @@ enum { kLeaf = 1, kNodeBits = 255, kTypeShift = 3, kTypeBits = 15, kMostPivots =
 
 struct SilenceCall call SEC(".data.call");
 
-// For each watched address space its watcher's mark, or 0 once any of its threads has made a system call.
+// For each watched address space its watcher's mark, or 0 once its silence has ended.
 struct {
   __uint(type, BPF_MAP_TYPE_HASH);
   __uint(max_entries, kMostWatched);
@@ -85,13 +85,6 @@ struct {
   __type(key, __u64);
   __type(value, __u64);
 } marks SEC(".maps");
-
-SEC("raw_tp/sys_enter") int on_call(void* unused) {
-  const __u64 memory = (__u64)bpf_get_current_task_btf()->mm;
-  __u64* mark = bpf_map_lookup_elem(&marks, &memory);
-  if (mark != NULL && *mark != 0) *mark = 0;
-  return 0;
-}
 
 static __u64 word_at(__u64 address) {
   __u64 word = 0;
@@ -108,6 +101,41 @@ static int tells_nothing(const struct pt_regs* saved) {
     return command == kFutexWait || command == kFutexWake || command == kFutexWaitBitset;
   return number < 0 || number == __NR_nanosleep || number == __NR_clock_nanosleep || number == __NR_pause ||
          number == __NR_poll || number == __NR_epoll_wait || number == __NR_rt_sigtimedwait;
+}
+
+static int clear_mark(__u64 memory) {
+  __u64* mark = bpf_map_lookup_elem(&marks, &memory);
+  if (mark != NULL && *mark != 0) *mark = 0;
+  return 0;
+}
+
+SEC("raw_tp/sys_enter") int sys_enter(void* unused) {
+  return clear_mark((__u64)bpf_get_current_task_btf()->mm);
+}
+
+// A call that a seccomp listener answers never passes sys_enter. Until it comes here, check_threads finds it.
+SEC("raw_tp/sys_exit") int sys_exit(void* unused) {
+  struct task_struct* self = bpf_get_current_task_btf();
+  const __u64 memory = (__u64)self->mm;
+  if (bpf_map_lookup_elem(&marks, &memory) == NULL) return 0;
+  return tells_nothing((const struct pt_regs*)bpf_task_pt_regs(self)) ? 0 : clear_mark(memory);
+}
+
+// The calls that can store into another process's memory, by itself or through /proc/PID/mem.
+static int may_store(const struct pt_regs* saved) {
+  const long number = BPF_CORE_READ(saved, orig_ax);
+  return (__u16)BPF_CORE_READ(saved, cs) != kUserCode || number == __NR_process_vm_writev ||
+         number == __NR_ptrace || number == __NR_write || number == __NR_pwrite64 || number == __NR_writev ||
+         number == __NR_pwritev || number == __NR_pwritev2;
+}
+
+// Such a store makes no fault, and its writer can announce it. But it needs the lock of the memory's map.
+SEC("raw_tp/mmap_lock_released") int mmap_lock_released(struct bpf_raw_tracepoint_args* given) {
+  struct task_struct* self = bpf_get_current_task_btf();
+  const __u64 own = (__u64)BPF_CORE_READ(self, mm);
+  const __u64 memory = given->args[0];
+  if (own == 0 || own == memory) return 0;
+  return may_store((const struct pt_regs*)bpf_task_pt_regs(self)) ? clear_mark(memory) : 0;
 }
 
 static long check_thread(__u32 index, void* unused) {
@@ -161,15 +189,25 @@ static long check_mapping(__u32 index, void* unused) {
   return call.at == 0;
 }
 
+// False if any thread is in a call that may tell.
+static int walk_threads(void) {
+  call.at = first_thread((const struct mm_struct*)call.memory);
+  call.approved = 0;
+  bpf_loop(kMostThreads, check_thread, NULL, 0);
+  return call.approved != 0 && call.at == 0;
+}
+
+SEC("raw_tp/none") int check_threads(void* unused) {
+  call.isolated = walk_threads();
+  return 0;
+}
+
 // It takes no lock, since only a system call can add a thread or a mapping.
 SEC("raw_tp/none") int check_isolation(void* unused) {
   const struct mm_struct* memory = (const struct mm_struct*)call.memory;
   call.isolated = 0;
   if (BPF_CORE_READ(memory, pinned_vm.counter) != 0) return 0;
-  call.at = first_thread(memory);
-  call.approved = 0;
-  bpf_loop(kMostThreads, check_thread, NULL, 0);
-  if (call.approved == 0 || call.approved != BPF_CORE_READ(memory, mm_users.counter)) return 0;
+  if (!walk_threads() || call.approved != BPF_CORE_READ(memory, mm_users.counter)) return 0;
   call.at = call.approved = 0;
   bpf_loop(2 * kMostMappings, check_mapping, NULL, 0);
   call.isolated = call.at == 0 && call.approved == BPF_CORE_READ(memory, map_count);

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <random>
+#include <vector>
 
 #include "base/time.h"
 #include "bpf/object.h"
@@ -14,8 +15,8 @@ namespace keyspan::pager {
 // Tells whether a process can have told anybody anything, other than through a segment. See
 // pages::Memory::begin_silence.
 //
-// Its hook on the kernel's entry slows every system call of the machine by about 0.1 µs, so it is
-// attached only while it is used.
+// Its hooks slow every system call of the machine by about 0.2 µs, so they are attached only while it is
+// used.
 class SilenceWatch {
  public:
   SilenceWatch();
@@ -25,9 +26,9 @@ class SilenceWatch {
   bool is_silent(uint32_t process, Time now);
   void end(uint32_t process);
 
-  // Detaches the hook if nobody has asked for long.
+  // Detaches the hooks if nobody has asked for long.
   void sweep(Time now);
-  bool is_attached() const { return static_cast<bool>(hook_); }
+  bool is_attached() const { return !hooks_.empty(); }
 
  private:
   struct Watched {
@@ -36,10 +37,15 @@ class SilenceWatch {
     uint64_t skips = 0;
   };
 
+  bool attach();
+  uint64_t count_skips() const;
+  bool passes(int check, uint64_t memory);
+
   bpf::Object object_;
+  int check_threads_ = object_.program("check_threads");
   int check_isolation_ = object_.program("check_isolation");
   SilenceCall* call_ = object_.map_call<SilenceCall>();
-  std::optional<CallHook> hook_;
+  std::vector<CallHook> hooks_;                                  // all or none
   uint64_t last_mark_ = uint64_t{std::random_device()()} << 32;  // unlike other agents'
   Time used_;
   absl::flat_hash_map<uint32_t, Watched> watched_;  // by process
