@@ -69,6 +69,25 @@ def test_the_creator_chooses(tmp_path, linking, default):
         assert "LAZY SEGMENT" in cluster.keyspan("top", "--once", "--interval", "0.1").stdout
 
 
+@pytest.mark.parametrize("linking", ["-static", "-pie"])
+def test_a_choice_outlasts_a_change_of_user_and_a_strict_one_the_environment(tmp_path, linking):
+    create = tmp_path / "create"
+    source = "#include <unistd.h>" + CREATE.replace("return", "return setuid(61003) || (count > 3 && clearenv()) ||")
+    subprocess.run(["gcc", linking, "-o", create, "-xc", "-"], input=source, text=True, check=True)
+    (tmp_path / "config.toml").write_text("pages.strict_saves = false\n")
+    with LocalCluster(2, ["--config", tmp_path / "config.toml"]) as cluster:
+        for words in [
+            ["--saves", "strict", "--", create, 1, 0],
+            ["--saves", "strict", "--", "env", "-i", create, 2, 0],
+            ["--saves", "strict", "--", create, 3, 0, "clears"],
+            ["--", "env", "KEYSPAN_SAVES=strict", "sh", "-c", f"env -i {create} 4 0; true"],
+            ["--saves", "strict", "--", "env", "KEYSPAN_SAVES=lazy", create, 5, 0],
+            ["--", "env", "-i", create, 6, 0],
+        ]:
+            cluster.keyspan("run", "--node", 0, *words)
+        assert lazy_keys(cluster) == {5, 6}
+
+
 def test_a_slow_job_is_told_and_its_profile_names_the_release():
     with LocalCluster(3) as cluster:
         job = cluster.start(0, [sys.executable, "-c", REWRITER], **{**PIPES, "stderr": subprocess.PIPE})

@@ -36,6 +36,7 @@
 #include "tracer/inspector.h"
 #include "tracer/launcher.h"
 #include "tracer/plugins.h"
+#include "tracer/questions.h"
 #include "tracer/routes.h"
 #include "tracer/tracee.h"
 
@@ -139,7 +140,7 @@ void Tracer::on_notification() {
   } else if (data.nr == shim::kInspectCall) {
     inspect(notice);
   } else if (data.nr == SYS_futex && static_cast<int>(data.args[1]) == FUTEX_WAKE_PRIVATE) {
-    answer(notice, warden::has_own_filter(thread) ? 0 : 1);  // see shim/runtime/questions.h
+    answer(notice, answer_to(thread, static_cast<shim::Question>(data.args[3]), data.args[4]));
   } else if (data.nr == shim::kOutsideIdCall) {
     answer(notice, outside_id(thread, static_cast<shim::Circle>(data.args[0]), data.args[1]));
   } else if (data.nr == SYS_getppid && data.args[0] == shim::kAskForOutsideParent) {

@@ -12,6 +12,7 @@
 #include "shim/memory/segment_door.h"
 #include "shim/runtime/agent.h"
 #include "shim/runtime/own_memory.h"
+#include "shim/runtime/questions.h"
 #include "shim/signals/cancellation.h"
 #include "sysv/named_semaphore.h"
 
@@ -71,12 +72,14 @@ long cancellable_call(long number, Arguments... arguments) {
 // Replaces Keyspan's own flags, which Linux ignores, by the job's choice of saves.
 long segment_flags(key_t key, long given) {
   const long flags = given & ~(sysv::kNamedSemaphore | kAskStrictSaves | kAskLazySaves);
-  const char* chosen = key == IPC_PRIVATE || (flags & IPC_CREAT) != 0 ? getenv(kSavesVariable) : nullptr;
+  if (key != IPC_PRIVATE && (flags & IPC_CREAT) == 0) return flags;
+  const char* chosen = getenv(kSavesVariable);
   const std::string_view saves = chosen != nullptr ? chosen : "";
   if (saves == "strict") return flags | kAskStrictSaves;
   if (saves == "lazy") return flags | kAskLazySaves;
   if (!saves.empty()) die("KEYSPAN_SAVES must be strict or lazy");
-  return flags;
+  // A cleared environment must not cost a job its safety, and nor must a failure to ask.
+  return ask_tracer(Question::InheritsStrictSaves) != 0 ? flags | kAskStrictSaves : flags;
 }
 
 long get(SystemCall call, const Visit* visit) {

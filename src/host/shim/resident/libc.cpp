@@ -1,15 +1,15 @@
 // The little of libc that the shim needs on the way from keyspan_visit, for the copy that runs without it.
 
-#include <fcntl.h>
 #include <gnu/libc-version.h>
 #include <link.h>
 
 #include <cstring>
 #include <ctime>
+#include <iterator>
+#include <string_view>
 
-#include "shim/runtime/descriptors.h"
 #include "shim/runtime/kernel.h"
-#include "shim/signals/signals_blocked.h"
+#include "shim/runtime/questions.h"
 
 extern "C" {
 
@@ -18,29 +18,16 @@ r_debug no_loader asm("_r_debug");
 const char* gnu_get_libc_version() { return ""; }
 void pthread_testcancel() {}
 
-// From the environment that the program started with. Only the start of the value is given.
+// From the environment that the program started with, and only for Keyspan's own variables.
 char* getenv(const char* name) {
-  using keyspan::shim::raw;
-  static char value[32];
-  const keyspan::shim::SignalsBlocked blocked;
-  const keyspan::shim::DescriptorsBorrowed borrowed;
-  const long file = raw(SYS_open, "/proc/self/environ", O_RDONLY | O_CLOEXEC);
-  if (file < 0) return nullptr;
-  const size_t name_size = strlen(name);
-  char entry[2 * sizeof(value)] = {};
-  char chunk[512] = {};
-  size_t used = 0;
-  bool found = false;
-  for (long size = 0; !found && (size = raw(SYS_read, file, chunk, sizeof(chunk))) > 0;) {
-    for (long i = 0; !found && i < size; ++i) {
-      if (used < sizeof(entry)) entry[used++] = chunk[i];
-      if (chunk[i] != '\0') continue;
-      found = used > name_size && entry[name_size] == '=' && memcmp(entry, name, name_size) == 0;
-      used = 0;
-    }
+  using keyspan::shim::kAskedVariables;
+  static long values[std::size(kAskedVariables)];
+  for (size_t i = 0; i < std::size(values); ++i) {
+    if (std::string_view(name) != kAskedVariables[i]) continue;
+    values[i] = ask_tracer(keyspan::shim::Question::Variable, i);
+    if (values[i] > 0) return reinterpret_cast<char*>(&values[i]);
   }
-  raw(SYS_close, file);
-  return found ? static_cast<char*>(memcpy(value, entry + name_size + 1, sizeof(value) - 1)) : nullptr;
+  return nullptr;
 }
 
 int __getpagesize() { return keyspan::shim::kPageSize; }
