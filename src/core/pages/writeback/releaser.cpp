@@ -134,10 +134,10 @@ Saving Releaser::release(const SyncCall& call, bool unlocks, std::function<void(
 void Releaser::start_saving(uint32_t id, const Footprint& needed) {
   const auto process = processes_.find(id);
   if (process == processes_.end() || process->second.written.empty()) return;
-  Footprint staying = process->second.written & needed;
+  Footprint staying = (process->second.written & needed).written();
   process->second.written = process->second.written - staying;
   release_writes(process->second);
-  process->second.written = staying.written();
+  process->second.written = std::move(staying);
 }
 
 void Releaser::give_back_unused(uint32_t thread) {
@@ -180,33 +180,25 @@ void Releaser::let_go(const ExtentId& extent, const PageSet& pages) {
 }
 
 void Releaser::disown(uint32_t id) {
-  const auto process = processes_.find(id);
-  if (process == processes_.end()) return;
-  flush_writes(process->second);
-  for (const auto& [extent, mark] : process->second.unsaved)
-    disowned_[extent] = std::max(disowned_[extent], mark);
+  const auto node = processes_.extract(id);
+  if (!node) return;
+  Process& process = node.mapped();
+  flush_writes(process);
+  for (const auto& [extent, mark] : process.unsaved) disowned_[extent] = std::max(disowned_[extent], mark);
+  for (const auto& [extent, part] : process.kept.parts()) {
+    const Holding* holding = holdings_.find(extent);
+    if (holding != nullptr && (part.written & holding->kept).any()) {
+      KS_PROBE("pages: a private run is saved as its writer leaves");
+      saver_.flush(*holding, part.written & holding->kept);
+    }
+    disowned_[extent] = outbox_.mark();  // a run that is no longer kept may still be on its way
+  }
 }
 
 void Releaser::leave(uint32_t id, SegmentId segment) {
   for (const uint32_t thread : sparing_.threads_of(id)) withdraw_asked(thread);
   sparing_.leave(id, segment);
   disown(id);
-  const auto process = processes_.find(id);
-  if (process == processes_.end()) return;
-  Footprint others;
-  for (const auto& [extent, part] : process->second.kept.parts()) {
-    const Holding* holding = holdings_.find(extent);
-    if (holding == nullptr || (part.written & holding->kept).none()) continue;
-    if (extent.segment != segment) {
-      others.add(extent, part.written, Access::Write);
-    } else {
-      KS_PROBE("pages: a private run is saved as its writer leaves");
-      saver_.flush(*holding, part.written & holding->kept);
-      disowned_[extent] = outbox_.mark();
-    }
-  }
-  process->second.kept = std::move(others);
-  if (process->second.kept.empty()) processes_.erase(process);
 }
 
 bool Releaser::is_exposed(uint32_t id) {

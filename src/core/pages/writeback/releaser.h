@@ -51,11 +51,11 @@ class Releaser {
   void give_back_unused(uint32_t thread);
   void withdraw_patient(const ExtentId& extent);
 
-  // Another process may now write what this one can, as after a fork, and every release waits for those
-  // pages.
+  // Every release now waits for all that the process has written, private runs included. That is for when
+  // another process may write those pages without a fault, as after a fork, or a detach is about to show.
   void disown(uint32_t process);
 
-  // The process no longer maps the segment, so every release waits for its private runs there too.
+  // The same, for a process that no longer maps the segment.
   void leave(uint32_t process, SegmentId segment);
 
   // Whether the process has private runs, which a crash would lose.
