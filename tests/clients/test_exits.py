@@ -18,6 +18,7 @@ from test_ends import HOLD, VICTIM, WHY_IT_WAITS, Puppet, World, world  # noqa: 
 CLIENTS = BIN.parent / "tests/clients"
 SET = "libc.semget({key}, 1, 0o1600)"
 PAGES = 200
+CLONE_VM, CLONE_NEWPID = 0x100, 0x20000000
 HABITS = {
     "closes descriptors": "os.closerange(link.fileno() + 2, 1 << 20)",
     "has threads": "[in_thread(lambda: (semctl(0, GETVAL), time.sleep(600))) for _ in range(4)]",
@@ -94,6 +95,21 @@ def test_a_threaded_exit_holds_no_other_whichever_thread_is_last(world):
     assert not any(") Z " in Path(f"/proc/{child}/stat").read_text() for child in children)
     world.machines.drill("heal")
     assert (parent.wait(60), world.observer(f"semctl({id}, GETVAL)")) == (0, 0)
+
+
+@pytest.mark.parametrize("program, callers", [*(("delegator", n) for n in (1, 2, 3)), ("delegator-static", 1)])
+def test_no_thread_shows_its_processs_end_during_a_cut(world, program, callers):
+    id = world.set(0, 0)
+    runner = world.machines.start(VICTIM, [CLIENTS / program, id, callers], stdout=subprocess.PIPE)
+    eventually(lambda: world.observer(f"semctl({id}, GETVAL), semctl({id}, GETVAL, 1)") == (1, callers == 3))
+    pid = program_of(runner)
+    world.machines.drill("cut", VICTIM)
+    os.kill(pid, signal.SIGKILL)
+    assert not select.select([runner.stdout], [], [], 0.3)[0]
+    assert ") Z " not in Path(f"/proc/{pid}/stat").read_text()
+    assert world.victim("os.system('true')") == 0
+    world.machines.drill("heal")
+    assert (runner.wait(60), world.observer(f"semctl({id}, GETVAL)")) == (-signal.SIGKILL, 0)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: bare-exit-holds-others")
@@ -207,7 +223,7 @@ class Pinner:
         self.world, self.lock, self.segment, self.pipe = world, world.set(1), world.segment(), world.folder / "pipe"
         os.mkfifo(self.pipe)
         assert world.victim(f"semop({self.lock}, {HOLD})") == 0
-        page = world.victim(f"libc.shmat({self.segment}, None, 0)")
+        self.page = page = world.victim(f"libc.shmat({self.segment}, None, 0)")
         assert world.victim(habit) == 0
         world.victim("os.dup2(os.open('/dev/null', os.O_WRONLY), 2)")  # the agent tells it of the pin
         world.victim(f"ctypes.memset({page}, 1, 1), os.open('{self.pipe}', os.O_RDWR)")
@@ -280,6 +296,38 @@ def test_an_end_beside_a_lasting_pin_is_not_seen_before_its_save(world):
     assert world.victim.result() == "ended"
     assert pinner.saved() > pinner.saved_before
     assert pinner.value_and_nattch(world.observer) == (1, 0)
+
+
+@pytest.mark.parametrize("saves", ["strict", "lazy"])
+def test_a_child_that_shares_its_parents_memory_is_not_reaped_before_a_save(world, saves):
+    world.observer(f"os.putenv('KEYSPAN_SAVES', '{saves}')")
+    pinner = Pinner(world)
+    stack = "ctypes.c_long(ctypes.addressof(ballast[0]) + 65536)"
+    world.victim("ballast.append(ctypes.create_string_buffer(65536))")
+    with pinner.pipe.open("rb", buffering=0) as pipe:
+        world.victim.begin(f"os.waitpid(libc.clone(libc.abs, {stack}, {CLONE_VM | signal.SIGCHLD}, None), 0)[1]")
+        is_early = world.victim.is_seen_to_end(0.5)
+        pipe.read(1)
+    assert (world.victim.result(), is_early) == (0, False)
+
+
+@pytest.mark.parametrize("saves", ["strict", "lazy"])
+@pytest.mark.parametrize("leaver", ["shmdt", "nested child"])
+def test_a_detach_is_not_counted_before_its_save(world, saves, leaver):
+    world.observer(f"os.putenv('KEYSPAN_SAVES', '{saves}')")
+    pinner, victim = Pinner(world), world.victim
+    before = 1 if leaver == "shmdt" else 2
+    with pinner.pipe.open("rb", buffering=0) as pipe:
+        if leaver == "shmdt":
+            victim.begin(f"libc.shmdt(ctypes.c_long({pinner.page}))")
+        else:
+            assert victim(f"libc.unshare({CLONE_NEWPID}) or os.fork() or os._exit(0)") > 0
+        world.observer.begin(f"min(watch(lambda: nattch({pinner.segment}), 0.5))")
+        is_early = select.select([world.observer.link], [], [], 1)[0] and world.observer.result() < before
+        pipe.read(1)
+    assert not is_early
+    counter = world.spawn(1)
+    eventually(lambda: counter(f"nattch({pinner.segment})") == before - 1)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: own-pin-holds-exit")

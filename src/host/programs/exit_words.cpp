@@ -36,12 +36,18 @@ void ExitWords::on_read(fuse::Request request, uint64_t, uint32_t size) {
   if (size != kPageSize) return fail(request.id, EINVAL);
   const std::optional<proc::Status> status = proc::status(request.thread);
   const Process* process = status ? lives_.find_by_pid(status->pid) : nullptr;
-  if (has_let_go_ || process == nullptr || process->host_pid != status->host_pid ||
-      held_.contains(process->pid))
-    return answer(request);
-  held_[process->pid] = {request, process->host_pid, loop_.turn_time()};
-  if (at_gate_ && at_gate_->pid == process->pid) look_at_gate(loop_.turn_time());
-  look_at(process->pid, loop_.turn_time());
+  if (has_let_go_ || process == nullptr || process->host_pid != status->host_pid) return answer(request);
+  const int32_t pid = process->pid;
+  if (const auto held = held_.find(pid); held != held_.end()) {
+    if (held->second.has_begun ||
+        proc::departure_of(process->host_pid, request.thread) != proc::Departure::Exit)
+      return answer(request);
+    held->second.requests.push_back(request);
+    return look_again(held->second.since, loop_.turn_time());
+  }
+  held_[pid] = {{request}, process->host_pid, loop_.turn_time()};
+  if (at_gate_ && at_gate_->pid == pid) look_at_gate(loop_.turn_time());
+  look_at(pid, loop_.turn_time());
 }
 
 void ExitWords::on_gate(int32_t pid, std::function<void()> let_go) {
@@ -64,15 +70,19 @@ void ExitWords::look_again(Time since, Time now) {
 
 void ExitWords::look_at(int32_t pid, Time now) {
   Held& held = held_.at(pid);
-  const proc::Departure departure = proc::departure_of(held.host_pid, held.request.thread);
+  const proc::Departure departure = proc::departure_of(held.host_pid, held.requests.back().thread);
   if (departure == proc::Departure::None) return release(pid);
-  if (departure == proc::Departure::Unclear) return look_again(held.since, now);
+  std::vector<pid_t> threads(held.requests.size());
+  std::ranges::transform(held.requests, threads.begin(), &fuse::Request::thread);
+  if (departure == proc::Departure::Unclear ||
+      (departure == proc::Departure::Exit && proc::has_memory(held.host_pid, threads)))
+    return look_again(held.since, now);
   held.has_begun = true;
   if (lives_.may_have_adjustments(pid)) {
     const std::filesystem::path mark = marks_ / std::to_string(pid);
     departure == proc::Departure::Exec ? mknod(mark.c_str(), S_IFREG, 0) : unlink(mark.c_str());
   }
-  lives_.hold_departure(pid, departure, [this, pid] { release(pid); });
+  lives_.hold_departure(pid, departure, threads.size(), [this, pid] { release(pid); });
 }
 
 void ExitWords::poll(Time now) {
@@ -87,12 +97,14 @@ void ExitWords::poll(Time now) {
 }
 
 void ExitWords::release(int32_t pid) {
-  if (const auto held = held_.extract(pid)) answer(held.mapped().request);
+  const auto held = held_.extract(pid);
+  if (!held) return;
+  for (const fuse::Request& request : held.mapped().requests) answer(request);
 }
 
 void ExitWords::let_go() {
   has_let_go_ = true;
-  for (const auto& [pid, held] : std::exchange(held_, {})) answer(held.request);
+  while (!held_.empty()) release(held_.begin()->first);
 }
 
 // A short answer would mean the file's end.

@@ -11,7 +11,8 @@ namespace keyspan::programs {
 //
 // The shim puts a word on each calling thread's robust list, which lies on an unread page of this file; see
 // shim/process/exit_word.h. The kernel reads it as the thread gives up its memory. One held thread is enough
-// to keep its process's files open and its parent waiting.
+// to keep its process's files open and its parent waiting. But the first thread's end shows in /proc, and any
+// thread's shows to its children, so every word of an ending process is held.
 class ExitWords final : fuse::Mount, fuse::File {
  public:
   // Throws std::system_error.
@@ -32,7 +33,7 @@ class ExitWords final : fuse::Mount, fuse::File {
 
  private:
   struct Held {
-    fuse::Request request;
+    std::vector<fuse::Request> requests;  // several only if the process is ending
     pid_t host_pid = 0;
     Time since;
     bool has_begun = false;  // until then it waits for its process's other threads

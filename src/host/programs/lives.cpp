@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "os/pidfd.h"
+#include "programs/stamp.h"
 
 namespace keyspan::programs {
 namespace {
@@ -24,6 +25,7 @@ Lives::Lives(os::EventLoop& loop, sysv::Caller& caller, PidRange pids, const Nam
       caller_(caller),
       pids_(pids),
       pid_namespace_(proc::namespace_of(namespaces.pid)),
+      first_process_(namespaces.first_process),
       space_of_(namespaces.space_of) {}
 
 absl::StatusOr<Process*> Lives::follow(pid_t host_tid, const proc::Status& status, os::Fd pidfd) {
@@ -50,7 +52,8 @@ absl::StatusOr<Process*> Lives::follow(pid_t host_tid, const proc::Status& statu
     if (!space.ok()) return space.status();
     return &add(host_tid, status, *space, std::move(pidfd));
   }
-  if (!process->memory.gone()) return process;
+  // The old memory can outlive an exec, so only the count is sure to tell before a new program is served.
+  if (count_execs(host_tid) <= process->execs && !process->memory.gone()) return process;
   if (notice_exit(process->id)) return ended();
   report_exec(*process, host_tid);
   return process;
@@ -70,6 +73,7 @@ Process& Lives::add(pid_t host_tid, const proc::Status& status, sysv::KeySpaceId
                     .pid = status.pid,
                     .space = space,
                     .undo = shares ? sharer->undo : id,
+                    .execs = count_execs(host_tid),
                     .memory = proc::AddressSpace(host_tid),
                     .pidfd = std::move(pidfd),
                     .charge = {status.effective_uid, 2},
@@ -119,17 +123,24 @@ void Lives::hold_exit(int32_t pid, std::function<void()> let_go) {
       let_go();
     });
   }
-  notice_deaths();
-  holds_.when_free(holds_.holds(pid) ? pid : kUnknownProcess, std::move(let_go));
+  const ExitHold saving = then([this, pid, let_go = std::move(let_go)] {
+    notice_deaths();
+    holds_.when_free(holds_.holds(pid) ? pid : kUnknownProcess, let_go);
+  });
+  const auto has_pid = [&](const auto& entry) { return entry.second.pid == pid; };
+  if (!by_pid_.contains(pid) && std::ranges::none_of(reported_, has_pid))
+    save_forebears(0, find_host_thread(first_process_, pid), saving);
 }
 
-void Lives::hold_departure(int32_t pid, proc::Departure departure, std::function<void()> let_go) {
+void Lives::hold_departure(int32_t pid, proc::Departure departure, size_t threads,
+                           std::function<void()> let_go) {
   if (Process* process = find_by_pid(pid); process != nullptr && !process->is_exiting) {
     if (departure == proc::Departure::Exit) {
-      begin_exit(*process, true);
+      begin_exit(*process, threads);
     } else {
-      after_saves(*process, false, [this, id = process->id, hold = hold_for_saves(*process)] {
-        if (hold->use_count() != 0) report_departure(id);  // or else it runs its next program already
+      after_saves(*process, false, [this, id = process->id, threads, hold = hold_for_saves(*process)] {
+        if (hold->use_count() != 0)
+          report_departure(id, threads);  // or else it runs its next program already
       });
     }
   }
@@ -141,8 +152,8 @@ bool Lives::may_have_adjustments(int32_t pid) {
   return process != nullptr && caller_.may_have_adjustments(process->undo);
 }
 
-void Lives::report_departure(ProcessId id) {
-  for (ProcessObserver* observer : observers_) observer->on_departure(id);
+void Lives::report_departure(ProcessId id, size_t threads) {
+  for (ProcessObserver* observer : observers_) observer->on_departure(id, threads);
 }
 
 bool Lives::notice_exit(ProcessId id) {
@@ -159,12 +170,12 @@ void Lives::look_for_exits(Time now) {
   sweep(size());
 }
 
-void Lives::begin_exit(Process& process, bool has_memory) {
+void Lives::begin_exit(Process& process, size_t held_threads) {
   process.is_exiting = true;
   const bool undoes = undo_users_[process.undo] == 1 && caller_.may_have_adjustments(process.undo);
-  after_saves(process, undoes, [this, id = process.id, has_memory, hold = hold_for_saves(process)] {
+  after_saves(process, undoes, [this, id = process.id, held_threads, hold = hold_for_saves(process)] {
     if (find(id) != nullptr && find(id)->left_early) return report_exit(id);
-    if (has_memory) report_departure(id);
+    if (held_threads != 0) report_departure(id, held_threads);
     if (find(id) != nullptr) report_exit(id, [hold] {});
   });
 }
@@ -190,6 +201,7 @@ ExitHold Lives::let_go_early(ProcessId id) {
 }
 
 void Lives::on_ended(ProcessId id) {
+  if (reported_.erase(id) != 0) return;
   Process& process = processes_.at(id);
   if (!process.left_early) return report_exit(id);
   forget_pid(process);
@@ -203,12 +215,28 @@ void Lives::forget_pid(const Process& process) {
     by_pid_.erase(found);
 }
 
+// Calls `done` when the last copy of the result has gone.
+ExitHold Lives::then(std::function<void()> done) const {
+  return {nullptr, [alive = std::weak_ptr(alive_), done = std::move(done)](void*) {
+            if (!alive.expired()) done();
+          }};
+}
+
 void Lives::after_saves(const Process& process, bool releases, std::function<void()> done) {
-  const ExitHold saving(nullptr, [alive = std::weak_ptr(alive_), done = std::move(done)](void*) {
-    if (!alive.expired()) done();
-  });
+  const ExitHold saving = then(std::move(done));
   for (ProcessObserver* observer : observers_)
     observer->on_leaving(process.id, process.space, releases, saving);
+  if (process.is_exiting) save_forebears(process.id, process.host_pid, saving);
+}
+
+// A child of vfork or CLONE_VM can write without a fault, and at the gate nothing shows whose memory it had.
+void Lives::save_forebears(ProcessId leaver, pid_t host_pid, const ExitHold& saving) {
+  while ((host_pid = find_forker(host_pid)) != 0) {
+    const std::optional<proc::Status> status = proc::status(host_pid);
+    const Process* forebear = status ? find_by_pid(status->pid) : nullptr;
+    if (forebear == nullptr || forebear->host_pid != host_pid) continue;
+    for (ProcessObserver* observer : observers_) observer->on_sharer_leaving(leaver, forebear->id, saving);
+  }
 }
 
 void Lives::sweep(size_t count) {
@@ -231,6 +259,7 @@ void Lives::examine(ProcessId id) {
 }
 
 void Lives::report_exec(Process& process, pid_t host_tid) {
+  process.execs = std::max(process.execs, count_execs(host_tid));
   process.memory = proc::AddressSpace(host_tid);
   process.image = 0;
   forget_execs(process.id);
@@ -240,12 +269,14 @@ void Lives::report_exec(Process& process, pid_t host_tid) {
 // Without `undone`, the process has not been held, and its end may have been seen.
 void Lives::report_exit(ProcessId id, std::function<void()> undone) {
   // Out of the tables first, in case an observer asks for deaths. The pidfd lasts until the end.
-  const auto node = processes_.extract(id);
+  auto node = processes_.extract(id);
   const Process& process = node.mapped();
   forget_pid(process);
   forget_execs(id);
   for (ProcessObserver* observer : std::vector(observers_)) observer->on_exit(id);
+  const bool is_held = undone != nullptr;
   release(process.undo, process.pid, std::move(undone));
+  if (is_held) reported_.insert(std::move(node));
 }
 
 void Lives::release(sysv::UndoList list, int32_t pid, std::function<void()> undone) {
@@ -255,7 +286,6 @@ void Lives::release(sysv::UndoList list, int32_t pid, std::function<void()> undo
 }
 
 void Lives::set_image(Process& process, uint64_t image) {
-  // The old memory outlives an exec if another process shares it or is reading it.
   if (process.image != 0 && process.image != image) report_exec(process, process.host_pid);
   process.image = image;
 }

@@ -28,6 +28,7 @@ struct Process {
   sysv::UndoList undo = 0;
   bool may_share_undo = false;   // with a child
   uint64_t image = 0;            // Hello::image, once one has come
+  uint64_t execs = 0;            // count_execs(), as of `memory`
   bool is_exiting = false;       // and its pages are being saved
   bool left_early = false;       // its exit no longer waits for that, but its report does
   std::weak_ptr<ExitHold> hold;  // what keeps its exit or exec waiting for the saves
@@ -59,9 +60,10 @@ class Lives {
   void add_observer(ProcessObserver& observer) { observers_.push_back(&observer); }
   void remove_observer(ProcessObserver& observer) { std::erase(observers_, &observer); }
 
-  // These four are the Server's.
+  // These five are the Server's.
   void hold_exit(int32_t pid, std::function<void()> let_go);
   ExitHold delay_exit(int32_t pid) { return holds_.take(pid); }
+  ExitHold delay_recounts(sysv::KeySpaceId space) { return early_leavers_.take(static_cast<int64_t>(space)); }
   ExitHold let_go_early(ProcessId id);
   bool notice_exit(ProcessId id);
 
@@ -69,8 +71,9 @@ class Lives {
     early_leavers_.when_free(static_cast<int64_t>(space), std::move(done));
   }
 
-  // The same as hold_exit(), for an exit or exec that is held before it has given up its memory.
-  void hold_departure(int32_t pid, proc::Departure departure, std::function<void()> let_go);
+  // The same as hold_exit(), for an exit or exec whose last `threads` are held before they give up its
+  // memory.
+  void hold_departure(int32_t pid, proc::Departure departure, size_t threads, std::function<void()> let_go);
   bool may_have_adjustments(int32_t pid);
   bool holds_any() const { return !holds_.empty(); }
 
@@ -101,9 +104,11 @@ class Lives {
   void on_ended(ProcessId id);
   void forget_pid(const Process& process);
   std::shared_ptr<ExitHold> hold_for_saves(Process& process);
-  void report_departure(ProcessId id);
+  void report_departure(ProcessId id, size_t threads);
   void report_exec(Process& process, pid_t host_tid);
-  void begin_exit(Process& process, bool has_memory = false);
+  void begin_exit(Process& process, size_t held_threads = 0);
+  ExitHold then(std::function<void()> done) const;
+  void save_forebears(ProcessId leaver, pid_t host_pid, const ExitHold& saving);
   void after_saves(const Process& process, bool releases, std::function<void()> done);
   void report_exit(ProcessId id, std::function<void()> undone = nullptr);
   void forget_execs(ProcessId id);
@@ -114,11 +119,13 @@ class Lives {
   const PidRange pids_;
   std::multiset<int32_t> guests_;
   const ino_t pid_namespace_;
+  const pid_t first_process_;
   const SpaceFinder space_of_;
   ExitHolds holds_;
   ExitHolds early_leavers_;  // by key space
 
   absl::node_hash_map<ProcessId, Process> processes_;
+  absl::node_hash_map<ProcessId, Process> reported_;  // their exits, which are not over yet
   absl::btree_map<int32_t, ProcessId> by_pid_;
   absl::btree_map<std::pair<ProcessId, pid_t>, Time> executing_;  // which threads, and since when
   absl::flat_hash_map<sysv::UndoList, uint32_t> undo_users_;

@@ -181,9 +181,10 @@ bool has_ended(pid_t pid) {
 }
 
 // A listing can skip a thread while another ends, so it counts only if the next is the same.
-bool has_memory(pid_t pid, pid_t except) {
+bool has_memory(pid_t pid, std::span<const pid_t> except) {
   const auto has = [&](pid_t tid) {
-    return tid != except && atol(os::read_proc(pid, fmt::format("task/{}/statm", tid)).c_str()) != 0;
+    return std::ranges::find(except, tid) == except.end() &&
+           atol(os::read_proc(pid, fmt::format("task/{}/statm", tid)).c_str()) != 0;
   };
   const std::vector<pid_t> threads = os::threads_of(pid);
   return std::ranges::any_of(threads, has) || (threads.size() > 1 && os::threads_of(pid) != threads);
@@ -196,8 +197,7 @@ Departure departure_of(pid_t pid, pid_t tid) {
     const int number = atoi(call.c_str());
     return number == SYS_execve || number == SYS_execveat ? Departure::Exec : Departure::None;
   }
-  if (!is_process_ending(tid)) return Departure::None;
-  return has_memory(pid, tid) ? Departure::Unclear : Departure::Exit;
+  return is_process_ending(tid) ? Departure::Exit : Departure::None;
 }
 
 bool sleeps_by_itself(int node_proc, int32_t tid) {

@@ -5,6 +5,7 @@
 #include <sys/types.h>
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "os/fd.h"
@@ -65,11 +66,11 @@ bool has_own_undo_list(pid_t pid, pid_t tid);  // apart from that of its process
 // Whether every thread has begun to exit.
 bool has_ended(pid_t pid);
 
-// Whether any thread but `except` has yet to give up the process's memory.
-bool has_memory(pid_t pid, pid_t except = 0);
+// Whether any thread but those in `except` has yet to give up the process's memory.
+bool has_memory(pid_t pid, std::span<const pid_t> except = {});
 
-// Why a thread that is held in the kernel is reading its memory. With Exit or Exec, it is the last of its
-// process's threads to use that memory. With Unclear, ask again.
+// Why a thread that is held in the kernel is reading its memory. With Exit, its whole process is ending. With
+// Unclear, ask again.
 enum class Departure : uint8_t { None, Unclear, Exit, Exec };
 Departure departure_of(pid_t pid, pid_t tid);
 

@@ -218,6 +218,7 @@ void Server::hold_exit(int32_t pid, std::function<void()> let_go) {
 bool Server::holds_exits() const { return parts_->lives.holds_any() && !parts_->exit_words.has_let_go(); }
 void Server::let_exits_go() { parts_->exit_words.let_go(); }
 ExitHold Server::delay_exit(int32_t pid) { return parts_->lives.delay_exit(pid); }
+ExitHold Server::delay_recounts(sysv::KeySpaceId space) { return parts_->lives.delay_recounts(space); }
 ExitHold Server::let_go_early(ProcessId process) { return parts_->lives.let_go_early(process); }
 bool Server::notice_exit(ProcessId process) { return parts_->lives.notice_exit(process); }
 void Server::notice_deaths() { parts_->lives.notice_deaths(); }

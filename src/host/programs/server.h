@@ -54,8 +54,12 @@ class ProcessObserver {
   // end tells others that its node's work in the key space is done, even if it has no segment.
   virtual void on_leaving(ProcessId, sysv::KeySpaceId, bool /*releases*/, const ExitHold& /*saving*/) {}
 
-  // Its last thread is held, and will not use its memory again.
-  virtual void on_departure(ProcessId) {}
+  // The same for a process that may share the memory of `forebear`, and so may have written its segments.
+  // `leaver` is 0 if it has never been identified.
+  virtual void on_sharer_leaving(ProcessId /*leaver*/, ProcessId /*forebear*/, const ExitHold& /*saving*/) {}
+
+  // All its threads that still have its memory are held, and will not use it again.
+  virtual void on_departure(ProcessId, size_t /*threads*/) {}
   virtual void on_exit(ProcessId process) = 0;
 
   // Starts each Server::notice_deaths, for an observer that knows of processes that the server does not.
@@ -148,6 +152,9 @@ class Server {
 
   // For something that must be committed before the process is seen to end.
   ExitHold delay_exit(int32_t pid);
+
+  // For a detach that may have been seen, but must wait for a save. The key space's recounts wait meanwhile.
+  ExitHold delay_recounts(sysv::KeySpaceId space);
 
   // Lets a process's exit or exec go on, although its pages are still being saved. Its on_exit and its undo
   // still wait, and no on_departure comes. Its key space's recounts wait while the result lasts.

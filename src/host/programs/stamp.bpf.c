@@ -80,13 +80,16 @@ struct task_struct {
   unsigned flags;
   unsigned long jobctl;
   __u64 start_time;
+  __u64 self_exec_id;
+  struct task_struct* group_leader;
+  struct task_struct* real_parent;
   struct pid* thread_pid;
   struct hlist_node pid_links[1];
   const struct cred* real_cred;
 };
 #pragma clang attribute pop
 
-enum { kExiting = 4, kTagBits = 3, kInnerNode = 2, kMostLevels = 8 };
+enum { kExiting = 4, kNeverExecuted = 0x40, kTagBits = 3, kInnerNode = 2, kMostLevels = 8 };
 
 struct StampCall call SEC(".data.call");
 
@@ -120,6 +123,12 @@ static const struct task_struct* find_thread(__u64 id) {
   return link == NULL ? NULL : link - bpf_core_field_offset(struct task_struct, pid_links);
 }
 
+static __u32 id_of(const struct task_struct* task) {
+  const struct pid* own = own_pid();
+  const struct upid* number = number_at(BPF_CORE_READ(task, thread_pid), BPF_CORE_READ(own, level));
+  return BPF_CORE_READ(number, nr);
+}
+
 static void mix(__u64 value) {
   const __u64 product = (call.stamp ^ value) * 0x9e3779b97f4a7c15;
   call.stamp = (product << 29 | product >> 35) + 1;
@@ -145,6 +154,7 @@ SEC("raw_tp/none") int read_stamp(void* unused) {
   call.stamp = call.job_control = 0;
   const struct task_struct* task = find_thread(call.thread);
   call.process_flags = BPF_CORE_READ(task, signal, flags);
+  call.execs = BPF_CORE_READ(task, self_exec_id);
   if (task == NULL || (BPF_CORE_READ(task, flags) & kExiting) != 0) return 0;
   call.job_control = BPF_CORE_READ(task, jobctl);
   call.until_alarm = until_alarm(BPF_CORE_READ(task, signal));
@@ -178,9 +188,13 @@ SEC("raw_tp/none") int find_last_child(void* unused) {
   const void* link = BPF_CORE_READ(parent, children.prev);
   call.outer = 0;
   if (parent == NULL || link == &parent->children) return 0;
-  const struct task_struct* child = link - bpf_core_field_offset(struct task_struct, sibling);
-  const struct pid* own = own_pid();
-  const struct upid* number = number_at(BPF_CORE_READ(child, thread_pid), BPF_CORE_READ(own, level));
-  call.outer = BPF_CORE_READ(number, nr);
+  call.outer = id_of(link - bpf_core_field_offset(struct task_struct, sibling));
+  return 0;
+}
+
+SEC("raw_tp/none") int find_forker(void* unused) {
+  const struct task_struct* task = find_thread(call.thread);
+  const int is_copy = (BPF_CORE_READ(task, flags) & kNeverExecuted) != 0;
+  call.outer = is_copy ? id_of(BPF_CORE_READ(task, real_parent, group_leader)) : 0;
   return 0;
 }

@@ -17,6 +17,7 @@ struct Probe {
   int read_stamp = object.program("read_stamp");
   int translate = object.program("translate");
   int find_last_child = object.program("find_last_child");
+  int find_forker = object.program("find_forker");
   StampCall* call = object.map_call<StampCall>();
 };
 
@@ -50,6 +51,14 @@ pid_t find_last_child(pid_t host_tid) {
   bpf::Object::run(probe().find_last_child);
   return static_cast<pid_t>(probe().call->outer);
 }
+
+pid_t find_forker(pid_t host_pid) {
+  probe().call->thread = host_pid;
+  bpf::Object::run(probe().find_forker);
+  return static_cast<pid_t>(probe().call->outer);
+}
+
+uint64_t count_execs(pid_t host_tid) { return examine(host_tid).execs; }
 
 bool is_process_ending(pid_t host_tid) {
   constexpr uint32_t kGroupExit = 4;  // in linux/sched/signal.h

@@ -18,6 +18,12 @@ pid_t find_host_group(pid_t neighbour, pid_t group);
 // answer may be any number.
 pid_t find_last_child(pid_t host_tid);
 
+// The process's parent if it has not called exec since its fork or clone, and otherwise 0.
+pid_t find_forker(pid_t host_pid);
+
+// A number that grows at each exec, before the new program runs. 0 if the thread is gone.
+uint64_t count_execs(pid_t host_tid);
+
 // Whether the thread's whole process is bound to end. /proc does not show that of a thread that has just
 // called exit_group or taken a fatal signal.
 bool is_process_ending(pid_t host_tid);

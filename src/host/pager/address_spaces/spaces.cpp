@@ -365,8 +365,11 @@ void Spaces::answer_when_settled(AddressSpaceId id, Bell bell) {
     if (bell == Bell::Recount) found->second.rings_again = found->second.space->is_surveying();
     found->second.space->answer(page);
   };
-  const auto save = [this, bell, answer, key_space = entry->second.key_space] {
-    if (bell == Bell::Release) return wiring_.cache->release(key_space, answer);
+  const auto save = [this, bell, answer, key_space = entry->second.key_space, pid = entry->second.owner.pid] {
+    if (bell == Bell::Release) {
+      wiring_.cache->disown(pid);
+      return wiring_.cache->release(key_space, answer);
+    }
     if (bell == Bell::Save) return wiring_.cache->save_writes(key_space, answer);
     answer();
   };
@@ -404,14 +407,34 @@ void Spaces::remove_if_dead(AddressSpaceId id, Ending how) {
   if (wiring_.server->notice_exit(found->second.owner.process)) return;  // its pages are saved first
   Entry& entry = found->second;
   if (!entry.saving.expired()) return;
-  if (!entry.was_identified && entry.space->layout().size() != 0)
-    exiting_[entry.key_space].push_back(wiring_.server->delay_exit(programs::kUnknownProcess));
+  if (how == Ending::Seen && !entry.is_saved && entry.space->layout().size() != 0 &&
+      wiring_.cache->has_unsaved_writes())
+    return save_remains(entry);
   detach_all(entry, how);
   unbind(entry);
   unwatched_.erase(id);
   if (--per_user_[entry.maker.uid] == 0) per_user_.erase(entry.maker.uid);
   entries_.erase(found);
   on_gone(id);
+}
+
+// For memory that has gone with no on_leaving, as that of a process in a pid namespace of its own does. Its
+// detaches would announce its writes, so they wait for a save like any others.
+void Spaces::save_remains(Entry& entry) {
+  give_up_segments(entry);
+  const std::array holds{
+      wiring_.server->delay_exit(entry.was_identified ? entry.owner.pid : programs::kUnknownProcess),
+      wiring_.server->delay_recounts(entry.key_space)};
+  const programs::ExitHold saving = std::make_shared<bool>();
+  entry.saving = saving;
+  entry.is_saved = true;
+  exiting_[entry.key_space].push_back(saving);
+  remains_[entry.space->id()] = holds;
+}
+
+void Spaces::give_up_segments(Entry& entry) {
+  for (const Mapping& run : entry.space->layout().runs())
+    wiring_.cache->on_unmapped(entry.owner.pid, run.segment);
 }
 
 void Spaces::on_exec(programs::ProcessId process) { leave(process, Ending::Seen); }
@@ -438,12 +461,20 @@ void Spaces::find_heir(AddressSpaceId id) {
 void Spaces::on_leaving(programs::ProcessId process, sysv::KeySpaceId space, bool releases,
                         const programs::ExitHold& saving) {
   if (!releases && !owners_.contains(process)) return;
-  if (const auto bound = by_process_.find(process); bound != by_process_.end()) {
-    for (const Mapping& run : find(bound->second)->layout().runs())
-      wiring_.cache->on_unmapped(owner(bound->second).pid, run.segment);
-  }
+  if (const auto bound = by_process_.find(process); bound != by_process_.end())
+    give_up_segments(entries_.at(bound->second));
   leavers_[process] = {.saving = saving};
   exiting_[space].push_back(saving);
+}
+
+void Spaces::on_sharer_leaving(programs::ProcessId leaver, programs::ProcessId forebear,
+                               const programs::ExitHold& saving) {
+  const auto bound = by_process_.find(forebear);
+  if (by_process_.contains(leaver) || bound == by_process_.end()) return;
+  const Entry& entry = entries_.at(bound->second);
+  if (entry.space->layout().size() == 0) return;
+  wiring_.cache->disown(entry.owner.pid);
+  exiting_[entry.key_space].push_back(saving);
 }
 
 bool Spaces::excuse(programs::ProcessId process) {
@@ -470,11 +501,11 @@ void Spaces::let_excused_go() {
   }
 }
 
-void Spaces::on_departure(programs::ProcessId process) {
+void Spaces::on_departure(programs::ProcessId process, size_t threads) {
   owners_.erase(process);
   leavers_.erase(process);
   const auto bound = by_process_.find(process);
-  if (bound == by_process_.end() || find(bound->second)->userfault().state().users != 1) return;
+  if (bound == by_process_.end() || find(bound->second)->userfault().state().users != threads) return;
   detach_all(entries_.at(bound->second), Ending::Unseen);
 }
 
@@ -529,6 +560,10 @@ void Spaces::save_for_exits() {
       saved_.pop_front();
     } while (!saved_.empty() && !slice.is_over());
   }
+  for (auto& [id, holds] : std::exchange(remains_, {})) {
+    if (find(id) != nullptr && entries_.at(id).saving.expired()) remove_if_dead(id);
+    if (find(id) != nullptr) remains_[id] = std::move(holds);
+  }
   absl::erase_if(early_leavers_, [&](const auto& entry) {
     if (entry.second.saving.expired()) saved_.push_back(entry.second.recounts);
     return entry.second.saving.expired();
@@ -577,6 +612,7 @@ void Spaces::end() {
   leavers_.clear();
   exiting_.clear();
   saved_.clear();
+  std::exchange(remains_, {}).clear();
   std::exchange(early_leavers_, {}).clear();
   per_user_.clear();
   unsettled_.clear();

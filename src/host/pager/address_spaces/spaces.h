@@ -84,7 +84,9 @@ class Spaces final : public programs::ProcessObserver {
   void on_exec(programs::ProcessId process) override;
   void on_leaving(programs::ProcessId process, sysv::KeySpaceId space, bool releases,
                   const programs::ExitHold& saving) override;
-  void on_departure(programs::ProcessId process) override;
+  void on_sharer_leaving(programs::ProcessId leaver, programs::ProcessId forebear,
+                         const programs::ExitHold& saving) override;
+  void on_departure(programs::ProcessId process, size_t threads) override;
   void on_exit(programs::ProcessId process) override;
   void on_notice() override;
   void on_noticed() override { segments_.send_sums(); }
@@ -107,7 +109,8 @@ class Spaces final : public programs::ProcessObserver {
     Maker maker;
     sysv::KeySpaceId key_space = sysv::kDefaultSpace;  // the owner's
     std::array<uint64_t, kBells> rings{};              // since the wait for each bell began
-    std::weak_ptr<void> saving;  // its detaches wait for this, though its process was let go
+    std::weak_ptr<void> saving;  // its detaches wait for this, though its memory has gone
+    bool is_saved = false;       // since its memory went, once `saving` is over
     bool was_identified = false;
     bool muted = false;
     bool is_too_large = false;  // its owner was killed for its page tables
@@ -150,6 +153,8 @@ class Spaces final : public programs::ProcessObserver {
   void answer_when_settled(AddressSpaceId id, Bell bell);
   void publish(Entry& entry, Ending ended = Ending::None);
   void remove_if_dead(AddressSpaceId id, Ending how = Ending::Seen);
+  void save_remains(Entry& entry);
+  void give_up_segments(Entry& entry);
   void look_at_unwatched();
   void leave(programs::ProcessId process, Ending how);
   void detach_all(Entry& entry, Ending how);
@@ -166,6 +171,7 @@ class Spaces final : public programs::ProcessObserver {
   std::deque<programs::ExitHold> saved_;
   absl::flat_hash_map<programs::ProcessId, Leaver> leavers_;
   absl::flat_hash_map<programs::ProcessId, EarlyLeaver> early_leavers_;
+  absl::flat_hash_map<AddressSpaceId, std::array<programs::ExitHold, 2>> remains_;  // see save_remains()
   WriterIndex writers_;
   int64_t table_bytes_ = 0;
   absl::node_hash_map<AddressSpaceId, Entry> entries_;

@@ -35,8 +35,10 @@ constexpr char kShortage[] =
 // tid.
 struct Seats {
   std::atomic<uint64_t> image;
-  std::atomic<uint32_t> used;  // no seat at or after this place has ever been taken
-  std::atomic<uint32_t> swept;
+  std::atomic<uint32_t> used;   // no seat at or after this place has ever been taken
+  std::atomic<uint32_t> swept;  // the next place to look at
+  std::atomic<bool> has_armed_first;
+  ExitWord first_threads_word;       // if a later thread has given it one
   std::atomic<uint16_t> hints[256];  // places, by the tid's last byte
   Seat all[programs::kMaxSlotsPerProcess];
 };
@@ -61,8 +63,10 @@ void unmap(Seat& seat) {
 // Threads end without a word, so each newcomer clears up after a few.
 void sweep(Seats& seats, uint32_t count) {
   const uint32_t used = seats.used.load();
+  uint32_t place = seats.swept.load();
   for (count = std::min(count, used); count > 0; --count) {
-    Seat& seat = seats.all[seats.swept++ % used];
+    Seat& seat = seats.all[place % used];
+    seats.swept = place = place % used + 1;
     int32_t tid = seat.tid.load();
     const auto ended = [&] { return raw(SYS_tkill, tid, 0) == -ESRCH; };
     if (tid <= 0 || !ended() || !seat.tid.compare_exchange_strong(tid, -1)) continue;
@@ -83,16 +87,29 @@ Seat* find(Seats& seats, int32_t tid) {
 
 bool has_slot(const Seat& seat) { return seat.slot != nullptr && seat.slot->closed.load() == 0; }
 
-Seat* find_or_claim(Seats& seats, int32_t tid) {
-  if (Seat* seat = find(seats, tid)) return seat;
-  sweep(seats, 4);
+Seat* claim(Seats& seats, int32_t tid) {
   for (uint32_t place = 0; place < std::size(seats.all); ++place) {
     if (int32_t free = 0; !seats.all[place].tid.compare_exchange_strong(free, tid)) continue;
     for (uint32_t used = seats.used.load(); used <= place;) seats.used.compare_exchange_weak(used, place + 1);
     return &seats.all[place];
   }
+  return nullptr;
+}
+
+Seat* find_or_claim(Seats& seats, int32_t tid) {
+  if (Seat* seat = find(seats, tid)) return seat;
+  for (const size_t count : {size_t{4}, std::size(seats.all)}) {
+    sweep(seats, count);
+    if (Seat* seat = claim(seats, tid)) return seat;
+  }
   warn("too many threads of this process make System V calls");
   return nullptr;
+}
+
+// Its end would show the whole process as a zombie.
+void arm_first_thread(Seats& seats, int32_t pid, int file) {
+  if (find(seats, pid) == nullptr && !seats.has_armed_first.exchange(true))
+    seats.has_armed_first = seats.first_threads_word.arm_other(pid, file);
 }
 
 [[gnu::noinline]] uint64_t name_image() {
@@ -166,6 +183,7 @@ std::optional<bool> ask_once(Seat& seat, const programs::Hello& hello, Need need
   seat.pid_count = welcome.pid_count;
   map_slot(seat, descriptors[0], welcome.limits);
   seat.exit_word.arm(descriptors[1]);
+  arm_first_thread(*the_seats.get(), seat.pid, descriptors[1]);
   bool was_closed = false;
   for (const int descriptor : descriptors)
     was_closed |= descriptor >= 0 && raw(SYS_close, descriptor) == -EBADF;

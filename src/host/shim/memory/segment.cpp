@@ -13,6 +13,7 @@
 #include "shim/memory/foreign_code.h"
 #include "shim/memory/segment_door.h"
 #include "shim/memory/segment_link.h"
+#include "shim/process/process.h"
 
 namespace keyspan::shim {
 namespace {
@@ -59,7 +60,9 @@ long unmap_segment(const void* address) {
   const auto base = reinterpret_cast<uintptr_t>(address);
   if (base % kPageSize != 0) return -EINVAL;
   const SignalsBlocked blocked{SignalsBlocked::OnlyHandled()};
-  // Others can see the detach as soon as the mapping goes, so the pages are saved first.
+  // Others can see the detach as soon as the mapping goes, so the pages are saved first. The first answer may
+  // be to another thread's earlier ring, but the second is to a wait that began after it.
+  if (may_have_threads()) ring(pager::Bell::Release);
   ring(pager::Bell::Release);
   forget_listing();
   std::optional<uint64_t> segment;
@@ -75,7 +78,7 @@ long unmap_segment(const void* address) {
   if (!segment) return -EINVAL;
   // So that nobody sees the thread stop before the segment's home has heard.
   tell_agent({.op = programs::Op::Detached});
-  ring(pager::Bell::Release);  // the first answer may have been to another thread's earlier ring
+  ring(pager::Bell::Release);  // for what other threads wrote meanwhile
   unmap_unused_views();
   return 0;
 }

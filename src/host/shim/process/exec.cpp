@@ -15,6 +15,7 @@
 #include <string_view>
 
 #include "abi/entry_protocol.h"
+#include "shim/process/forks.h"
 #include "shim/process/process.h"
 #include "shim/runtime/bad_pointers.h"
 #include "shim/runtime/descriptors.h"
@@ -106,6 +107,7 @@ int search_and_execute(const char* file, Words arguments, Words environment) {
 template <class... Arguments>
 int spawn(Spawn* next, const char* name, const void* caller, Words environment, Arguments... arguments) {
   judge_standard_error();
+  prepare_for_child();
   return with_shim(environment, [&](Words full) {
     const int error = next(arguments..., full);
     if (error != ENOEXEC || !LoadedObject::around(caller).imports_at(name, "GLIBC_2.2.5")) return error;
@@ -192,11 +194,13 @@ KS_EXEC_LIST(execlp, search_and_execute, false)
 
 KS_REPLACE_FOR_LIBC(int, system, "2.2.5", const char* command) {
   judge_standard_error();
+  prepare_for_child();
   return with_shim_exported(command, next_system.get());
 }
 
 KS_EXPORT FILE* popen(const char* command, const char* mode) {
   judge_standard_error();
+  prepare_for_child();
   return with_shim_exported(command, [&](const char* line) { return next_popen.get()(line, mode); });
 }
 

@@ -2,6 +2,7 @@
 
 #include <linux/futex.h>
 
+#include <atomic>
 #include <ctime>
 #include <utility>
 
@@ -48,6 +49,32 @@ void ExitWord::arm(int file) {
   if (file >= 0 && !may_have_own_filter()) link(file);
 }
 
+bool ExitWord::map(int file) {
+  unmap();
+  const long start = map_own(2 * kPage, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS);
+  if (failed(start)) return false;
+  pages_ = start;
+  if (failed(raw(SYS_mmap, start, kPage, PROT_READ, MAP_PRIVATE | MAP_FIXED, file, unused_offset())))
+    return false;
+  raw(SYS_madvise, start, kPage, MADV_RANDOM);  // a wait for read-ahead would not hold a killed thread
+  raw(SYS_madvise, start, kPage, MADV_DONTDUMP);
+  return true;
+}
+
+// The thread may be locking its first robust mutex meanwhile. It then either links that to this entry, or
+// drops this entry. Its list stays whole in both cases.
+bool ExitWord::arm_other(int32_t tid, int file) {
+  robust_list_head* head = nullptr;
+  size_t size = 0;
+  if (file < 0 || may_have_own_filter() || marked(SYS_get_robust_list, tid, &head, &size) != 0 ||
+      head == nullptr || head->futex_offset != kWordOffset || after(head->list) != &head->list || !map(file))
+    return false;
+  auto* entry = reinterpret_cast<Entry*>(pages_ + kPage);
+  robust_list* none = &head->list;
+  *entry = {.previous = head, .link = {none}};
+  return std::atomic_ref(head->list.next).compare_exchange_strong(none, &entry->link);
+}
+
 void ExitWord::link(int file) {
   robust_list_head* head = nullptr;
   size_t size = 0;
@@ -55,15 +82,7 @@ void ExitWord::link(int file) {
   if (head != nullptr && (head->futex_offset != kWordOffset || head->list_op_pending != nullptr ||
                           contains(*head, pages_ + kPage + offsetof(Entry, link))))
     return;
-  unmap();
-  const long start = map_own(2 * kPage, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS);
-  if (failed(start)) return;
-  pages_ = start;
-  if (failed(raw(SYS_mmap, start, kPage, PROT_READ, MAP_PRIVATE | MAP_FIXED, file, unused_offset())))
-    return unmap();
-  raw(SYS_madvise, start, kPage, MADV_RANDOM);  // a wait for read-ahead would not hold a killed thread
-  raw(SYS_madvise, start, kPage, MADV_DONTDUMP);
-
+  if (!map(file)) return;
   auto* entry = reinterpret_cast<Entry*>(pages_ + kPage);
   if (head == nullptr) {
     head = &entry->own_head;

@@ -13,10 +13,14 @@ class ExitWord {
   // Gives the calling thread one, unless it has this already. `file` may be negative.
   void arm(int file);
 
+  // Gives one to another thread of the process. False unless that has glibc's robust list, and it is empty.
+  bool arm_other(int32_t tid, int file);
+
   // Once its thread has ended.
   void unmap();
 
  private:
+  bool map(int file);
   void link(int file);
 
   uintptr_t pages_;  // the file's, and then one for the entry

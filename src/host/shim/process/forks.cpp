@@ -47,7 +47,11 @@ void inherit() {
 
 __attribute__((constructor)) void watch_forks() {
   pthread_atfork(
-      bequeath_seat, [] { ring(pager::Bell::Forked); },
+      [] {
+        prepare_for_child();
+        bequeath_seat();
+      },
+      [] { ring(pager::Bell::Forked); },
       [] {
         inherit();
         start_forked_child();
@@ -85,6 +89,10 @@ bool allows_clone(const programs::SystemCall& call) {
 long note_fork(long result) {
   if (result >= 0) ring(result > 0 ? pager::Bell::Forked : pager::Bell::Settle);
   return result;
+}
+
+void prepare_for_child() {
+  if (may_have_threads() && own_seat() == nullptr && raw(SYS_gettid) != raw(SYS_getpid)) get_exit_word();
 }
 
 void start_forked_child() {

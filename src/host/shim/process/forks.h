@@ -21,4 +21,7 @@ long note_fork(long result);
 // The same for a child whose libc has set it up. One with segments also gets an exit word.
 void start_forked_child();
 
+// A child can see the end of the thread that made it, by PR_SET_PDEATHSIG, so that thread needs an exit word.
+void prepare_for_child();
+
 }  // namespace keyspan::shim
