@@ -82,4 +82,4 @@ A child with a segment asks for a slot as it starts, to get its word. So does a 
   `mlockall` reads the word's page early. Failing that read should have left the page unread, since `mlockall` ignores errors. We built that, and `mlockall` never returned, probably because the kernel retries the fault.
 - In the probes, Linux 6.12 and earlier dropped the record of a last thread that was killed just as it began to exit by itself. If no other thread has a word, that end is not held, and the agent hears of it from the pidfd.
 - An `exec` from a thread with no word is not held. The home's [recount](three-hops.md#mappings) covers it, but for `shm_lpid`.
-- A child in a pid namespace of its own is never identified. Its exit waits for its saves and detaches, but the detaches do not wait for the saves.
+- Some [threads](../bugs/threaded-end-shows-early.md) and [children that share memory](../bugs/clone-vm-exit-unsaved.md) still show an end early.

@@ -42,7 +42,6 @@ constexpr uint64_t kCells = kResults + kRanks * kExtent;
 constexpr uint64_t kHalo = 4;
 constexpr std::array<uint64_t, 4> kLockCells{2, 6, 6, 48};
 constexpr uint64_t kLockSpacing = 48;
-constexpr uint64_t kShortestPrivateRun = 32;  // cells: 64 KB
 constexpr uint64_t kTokens = 12;
 constexpr uint64_t kBufferCells = 40;
 
@@ -61,7 +60,6 @@ struct Seat {
   std::atomic<bool> may_have_token;
   std::atomic<bool> undone;  // another process has had its lock
   std::atomic<bool> finished;
-  std::array<uint64_t, kLockCells.size()> turns;  // in a row, under each lock
   std::array<Use, kCells / 2> uses;
 };
 
@@ -190,16 +188,6 @@ void step_stencil() {
   seat->waiting_since = Clock::time_point();
 }
 
-// A write ends the others' streaks, and a read sets them back to one. A read adds to the reader's own, since
-// a lock's pages are mapped for writing. The first SIGBUS stops the counts, as they stood at the loss.
-void count_turn(uint64_t lock, Access access) {
-  if (gave_bus_error(kGuarded + lock * kLockSpacing, kLockCells[lock])) return;
-  for (Seat& other : seats()) {
-    uint64_t& turns = other.turns[lock];
-    turns = &other == seat ? turns + 1 : std::min<uint64_t>(turns, access == load ? 1 : 0);
-  }
-}
-
 // It mostly keeps to one lock for a while, so that some takes are contended and some are not.
 void update_under_lock() {
   static uint64_t lock = 0;
@@ -212,9 +200,7 @@ void update_under_lock() {
   if (const uint64_t holder = ledger->holders[lock].exchange(seat_index() + 1))
     ledger->seats[holder - 1].undone = true;
   stand_aside();
-  const Access access = draw() % 16 == 0 ? load : add;
-  touch(first, kLockCells[lock], access);
-  count_turn(lock, access);
+  touch(first, kLockCells[lock], draw() % 16 == 0 ? load : add);
   expect(!seat->undone, "its lock passed on while it ran");
   ledger->holders[lock] = 0;
   operate(Locks, {op(lock, 1, SEM_UNDO)});
@@ -308,23 +294,12 @@ const char* area_of(uint64_t cell) {
   return cell >= kRecords ? "record" : "grid";
 }
 
-// Whether the cell lies in a lock's run that is large enough to be private, and had become so.
-bool is_private_under_lock(const Seat& owner, uint64_t cell) {
-  for (uint64_t lock = 0; lock < kLockCells.size(); ++lock) {
-    const uint64_t first = kGuarded + lock * kLockSpacing;
-    if (cell >= first && cell < first + kLockCells[lock])
-      return kLockCells[lock] >= kShortestPrivateRun && owner.turns[lock] >= 3;
-  }
-  return false;
-}
-
 // What the page was to the processes that died.
 const char* cause_of_loss(uint64_t page) {
   Use use = Use::Never;
   for (const Seat& other : seats()) {
     if (other.finished) continue;
     use = std::max(use, other.uses[page]);
-    if (is_private_under_lock(other, 2 * page)) use = std::max(use, Use::Private);
   }
   if (use == Use::Private) return "private";
   if (use != Use::Never) return use == Use::Now ? "in_use" : "released";

@@ -7,6 +7,7 @@ namespace {
 
 constexpr uint8_t kVersionsToPush = 2;
 constexpr uint8_t kMostWrites = 4;
+constexpr uint8_t kReleasesToSave = 3;
 constexpr uint8_t kMostMistakes = 7;
 constexpr unsigned kMostToDropOnAHunch = 128;  // more are dearer to fetch again than to recall
 constexpr unsigned kMostToRideOnAGrant = 16;
@@ -36,12 +37,8 @@ void Sharing::on_grant(const Grant& grant, Time now) {
   if (!writes) return;
 
   extent.alone = (extent.alone | grant.pages) - past.shared;
-  past.shared.for_each([&](unsigned place) {
-    Page& page = extent.pages[place];
-    // A look by another node sets a long private page back by one release. A write starts the count again.
-    const bool was_private = page.writes == kMostWrites && page.releases == kPrivateAfter;
-    page.releases = was_private && !past.foreign.has(place) ? kPrivateAfter - 1 : 0;
-  });
+  past.shared.for_each([&](unsigned place) { extent.pages[place].releases = 0; });
+  if (!extent.sums.empty()) past.foreign.for_each([&](unsigned place) { extent.sums[place] = 0; });
   if ((grant.pages & extent.alone).any() && std::exchange(extent.saved, false))
     extent.lap = now - std::min(now, std::exchange(extent.taken_at, now));
   extent.foreign = (extent.foreign - grant.pages) | past.foreign;
@@ -143,16 +140,30 @@ void Sharing::doubt_writes(const ExtentId& id, const PageSet& pages) {
   });
 }
 
-void Sharing::on_release(const ExtentId& id, const PageSet& pages) {
+void Sharing::on_release(const ExtentId& id, const PageSet& pages, const PageSet& again) {
+  Extent& extent = extents_[id];
+  extent.sums.resize(kExtentPages);
   pages.for_each([&](unsigned place) {
-    uint8_t& releases = extents_[id].pages[place].releases;
-    releases = std::min<uint8_t>(releases + 1, kPrivateAfter);
+    uint8_t& releases = extent.pages[place].releases;
+    if (releases <= kReleasesToSave) releases = again.has(place) ? releases + 1 : 1;
+  });
+}
+
+void Sharing::on_save(const ExtentId& id, const PageSet& pages,
+                      absl::FunctionRef<uint64_t(unsigned)> sum_of) {
+  const auto found = extents_.find(id);
+  if (found == extents_.end() || found->second.sums.empty()) return;
+  Extent& extent = found->second;
+  pages.for_each([&](unsigned place) {
+    uint8_t& releases = extent.pages[place].releases;
+    const uint64_t before = std::exchange(extent.sums[place], releases != 0 ? sum_of(place) : 0);
+    releases = before != 0 && before != extent.sums[place] ? std::min(releases, kReleasesToSave) : 0;
   });
 }
 
 PageSet Sharing::often_released(const ExtentId& id, const PageSet& pages) const {
   const Extent& extent = in(id);
-  return pages.where([&](unsigned place) { return extent.pages[place].releases == kPrivateAfter; });
+  return pages.where([&](unsigned place) { return extent.pages[place].releases > kReleasesToSave; });
 }
 
 PageSet Sharing::rewritten(const ExtentId& id, const PageSet& pages, unsigned times) const {

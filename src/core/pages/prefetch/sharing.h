@@ -1,8 +1,11 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <map>
 #include <set>
+#include <vector>
 
 #include "base/time.h"
 #include "pages/prefetch/working_sets.h"
@@ -36,11 +39,14 @@ class Sharing {
   // The pages have been written again under the same right.
   void on_rewritten(const ExtentId& extent, const PageSet& pages);
 
-  // A release has found the pages written.
-  void on_release(const ExtentId& extent, const PageSet& pages);
+  // A release has found the pages mapped for writing. Its process's previous one found `again` so too.
+  void on_release(const ExtentId& extent, const PageSet& pages, const PageSet& again);
 
-  // Those of `pages` that enough releases in a row have found written for them to be private. Only releases
-  // tell writes apart: a page that is mapped long before its write may be saved many times meanwhile.
+  // The pages are being saved. A guess may have mapped them, so only their sums show that they were written.
+  void on_save(const ExtentId& extent, const PageSet& pages, absl::FunctionRef<uint64_t(unsigned)> sum_of);
+
+  // Those of `pages` that may stay unsaved: three releases in a row have saved changes to them, and the next
+  // has found them mapped again.
   PageSet often_released(const ExtentId& extent, const PageSet& pages) const;
 
   // The pages were mapped for writing, but perhaps never written, so their count starts again.
@@ -84,7 +90,7 @@ class Sharing {
     std::array<Dropping, 2> dropping;  // by that
     uint8_t versions = 0;              // used in a row, with none skipped
     uint8_t writes = 0;                // in a row, with no other node's use between
-    uint8_t releases = 0;              // likewise
+    uint8_t releases = 0;              // likewise; see often_released()
 
     Dropping& after(Access use) { return dropping[static_cast<size_t>(use)]; }
     const Dropping& now() const { return dropping[static_cast<size_t>(last_use)]; }
@@ -103,6 +109,7 @@ class Sharing {
     PageSet refetched;  // let go, and unchanged since
 
     std::array<Page, kExtentPages> pages{};
+    std::vector<uint64_t> sums;  // as last saved, or 0 if unknown; empty until a release has counted a page
 
     // Of the pages that this node alone writes.
     Time taken_at = kNever;

@@ -57,6 +57,47 @@ TEST_F(LazyRelease, SavesAWriteThatALockWasExpectedToRead) {
   }
 }
 
+TEST_F(LazyRelease, ThatFindsARunUnwrittenStartsItsCountAgain) {
+  for (int step = 0; step < 12; ++step) {
+    write(kRun);
+    cluster.save(0);
+    EXPECT_EQ(at_risk(), 0) << step;
+    cluster.save(0);
+  }
+}
+
+TEST_F(LazyRelease, CountsAgainOnceAPrivateRunHasBeenSaved) {
+  make_private();
+  for (int step = 0; step < 100 && at_risk() != 0; ++step) {
+    cluster.run_for(200ms);
+    cluster.save(0);
+  }
+  cluster.run_for(2s);
+  write(kRun);
+  cluster.run_for(150ms);
+  cluster.save(0);
+  EXPECT_EQ(at_risk(), 0);
+}
+
+// The pages are mapped for writing at every step, as by a forecast, but change only at two in a row.
+TEST_F(LazyRelease, CountsNoStepThatChangedNothing) {
+  for (uint64_t step = 0; step < 16; ++step) {
+    if (step % 3 != 2) ++writes;
+    for (PageIndex page = 0; page < kRun; ++page) cluster.store(0, segment, page, writes);
+    cluster.save(0);
+    EXPECT_EQ(at_risk(), 0) << step;
+  }
+}
+
+TEST_F(LazyRelease, CountsNoTurnThatOnlyReadsUnderALock) {
+  for (int turn = 0; turn < 24; ++turn) {
+    change_lock(Take);
+    turn % 3 == 2 ? read(kRun) : write(kRun);
+    change_lock(Give);
+    EXPECT_EQ(at_risk(), 0) << turn;
+  }
+}
+
 TEST_F(LazyRelease, OfAChildSavesThePrivateRunThatItInherited) {
   make_private();
   cache.on_fork(1);

@@ -35,9 +35,8 @@ void Releaser::discount_guesses(uint32_t thread) {
   }
 }
 
-// Returns what the process had written.
-Footprint Releaser::flush_writes(Process& process) {
-  Footprint written = std::exchange(process.written, {});
+void Releaser::flush_writes(Process& process) {
+  const Footprint written = std::exchange(process.written, {});
   for (const auto& [extent, part] : written.parts()) {
     if (Holding* holding = holdings_.find(extent)) {
       const PageSet open = part.written & holding->open;
@@ -49,14 +48,18 @@ Footprint Releaser::flush_writes(Process& process) {
     // Some may be on their way already.
     process.unsaved[extent] = outbox_.mark();
   }
-  return written;
 }
 
 void Releaser::release_writes(Process& process) {
-  const Footprint written = flush_writes(process);
-  for (const auto& [extent, part] : written.parts()) {
-    if (holdings_.attached(extent.segment) != nullptr) sharing_.on_release(extent, part.written);
+  const Footprint before = std::exchange(process.found, {});
+  for (const auto& [extent, part] : process.written.parts()) {
+    const Holding* holding = holdings_.find(extent);
+    if (holding == nullptr || holdings_.attached(extent.segment) == nullptr) continue;
+    const PageSet open = part.written & holding->open;
+    sharing_.on_release(extent, open, before.in(extent).written);
+    process.found.add(extent, open, Access::Write);
   }
+  flush_writes(process);
 }
 
 void Releaser::forget_saved(Outbox::Marks& marks) const {
@@ -133,7 +136,7 @@ Saving Releaser::release(const SyncCall& call, bool unlocks, std::function<void(
 
 void Releaser::start_saving(uint32_t id, const Footprint& needed) {
   const auto process = processes_.find(id);
-  if (process == processes_.end() || process->second.written.empty()) return;
+  if (process == processes_.end()) return;
   Footprint staying = (process->second.written & needed).written();
   process->second.written = process->second.written - staying;
   release_writes(process->second);

@@ -68,6 +68,7 @@ class Releaser {
   // What a process has done in lazy segments.
   struct Process {
     Footprint written;  // since its last release
+    Footprint found;    // by that, and still unsaved then
     Footprint kept;     // private runs, as of that
     Outbox::Marks unsaved;
   };
@@ -76,7 +77,7 @@ class Releaser {
   bool has_many_disowned(KeySpaceId space);
   void flush_caller(const SyncCall& call, Outbox::Marks& awaited);
   void forget_saved(Outbox::Marks& marks) const;
-  Footprint flush_writes(Process& process);
+  void flush_writes(Process& process);
   void release_writes(Process& process);
   void give_back_unused(const Footprint& asked, Outbox::Marks& unsaved);
   void let_go(const ExtentId& extent, const PageSet& pages);

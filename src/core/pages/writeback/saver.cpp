@@ -25,6 +25,7 @@ Saver::Saver(const CacheOptions& options, const Clock& clock, Memory& memory, Ho
              DwellTimes& holds, Outbox& outbox, Sharing& sharing, const Pins& pins, CacheStats& stats)
     : options_(options),
       clock_(clock),
+      memory_(memory),
       holdings_(holdings),
       holds_(holds),
       outbox_(outbox),
@@ -233,6 +234,9 @@ Busy Saver::give_back(Holding& holding, const PageSet& save, const PageSet& drop
   const Time began = clock_.now();
   const Busy busy = holdings_.secure(holding, save, drop, reason);
   if (busy.pages.any()) KS_PROBE("pages: a page is busy with I/O");
+  sharing_.on_save(holding.id, ((save | drop) & holding.open) - busy.pages, [&](unsigned place) {
+    return hash_of(memory_.peek(holding.id.segment, holding.id.range(place, place + 1)));
+  });
   Departure departure = holdings_.give_up(holding, save - busy.pages, drop - busy.pages);
   Return& returned = departure.returned;
   auto write_back = write_backs_.find(holding.id);

@@ -119,6 +119,7 @@ class Saver {
 
   const CacheOptions& options_;
   const Clock& clock_;
+  Memory& memory_;
   Holdings& holdings_;
   DwellTimes& holds_;
   Outbox& outbox_;
