@@ -284,6 +284,18 @@ def test_a_process_that_keeps_its_pin_and_a_lock_through_exec_can_end(world):
     assert pinner.value_and_nattch(world.observer) == (1, 0)
 
 
+def test_a_process_that_was_killed_in_a_release_is_let_go_and_its_call_is_not_made(world):
+    id, pinner = world.set(0), Pinner(world)
+    world.victim.begin(f"semop({id}, (0, 1, 0))")
+    world.victim.await_call()
+    assert not pinner.let_go()
+    world.victim.kill_unseen()
+    eventually(pinner.let_go)
+    assert world.victim.runner.wait(60) == -signal.SIGKILL
+    assert world.spawn(VICTIM)(f"semctl({id}, GETVAL)") == 0
+    assert pinner.value_and_nattch(world.observer) == (1, 0)
+
+
 def test_an_end_beside_a_lasting_pin_is_not_seen_before_its_save(world):
     pinner, neighbour = Pinner(world), world.spawn(VICTIM)
     assert not pinner.let_go()

@@ -346,6 +346,7 @@ void Agent::check_leaving(Time now) {
   if (unserved_ && draining_ && !node_.cache().has_unsaved_writes()) incarnation_is_over_ = true;
   if (!ending_) return;
   if (shutdown_.has_begun() && !shutdown_.advance()) return;
+  if (warden_ && warden_->has_killed()) pager().on_programs_killed();
   if (hands_over() && !draining_) node_.council().drain_in_turn(node_.id());
   const uint64_t saves = node_.cache().saves_confirmed();
   if (node_.cache().has_unsaved_writes() && std::exchange(saves_confirmed_, saves) != saves) headway_.note();

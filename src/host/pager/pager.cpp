@@ -88,8 +88,14 @@ void Pager::revive(pages::SegmentId segment, std::function<void()> done) {
 }
 
 bool Pager::let_go(int32_t pid) {
-  return parts_->wiring.server != nullptr && parts_->memory.awaits_pinned_page() &&
-         parts_->spaces.excuse(parts_->wiring.server->process_with(pid));
+  programs::Server* server = parts_->wiring.server;
+  if (server == nullptr || !parts_->memory.awaits_pinned_page()) return false;
+  const programs::ProcessId process = server->process_with(pid);
+  return parts_->spaces.excuse(process, server->drop_saving_calls(process));
+}
+
+void Pager::on_programs_killed() {
+  if (!std::exchange(parts_->wiring.programs_are_killed, true)) parts_->wiring.cache->save_writes([] {});
 }
 
 int64_t Pager::limit_page_tables(int64_t most) {
@@ -101,6 +107,7 @@ void Pager::begin(programs::Server& server, sysv::Caller& caller) {
   KS_CHECK(parts_->wiring.cache != nullptr && parts_->wiring.server == nullptr);
   parts_->wiring.server = &server;
   parts_->wiring.caller = &caller;
+  parts_->wiring.programs_are_killed = false;
   server.add_observer(parts_->spaces);
   server.set_pager(std::bind_front(&AttachServer::handle_call, &parts_->attach_server));
 }

@@ -54,6 +54,9 @@ class Pager {
   // Returns what all take now.
   int64_t limit_page_tables(int64_t most);
 
+  // For a node that must save its pages although some killed programs have not ended. Safe to repeat.
+  void on_programs_killed();
+
   // As programs::Server's, for faults.
   void observe_waits(programs::WaitObserver* observer);
   void visit_threads(programs::WaitVisitor visit);

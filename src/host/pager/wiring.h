@@ -16,6 +16,8 @@ struct Wiring {
   Pager::RevivalRouter route_revival;
   programs::WaitObserver* waits = nullptr;  // only during a profile
 
+  bool programs_are_killed = false;  // in this incarnation
+
   // Null between incarnations.
   programs::Server* server = nullptr;
   sysv::Caller* caller = nullptr;

@@ -36,6 +36,8 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   // there.
   void let_go() { call_file_.abort(); }
 
+  bool drop_saving_calls(ProcessId process);  // the Server's
+
   // For a thread that has shown state S: whether it would on Linux. If it is in a call, that asks the home.
   void check_sleep(int32_t tid, std::function<void(bool asleep)> done);
 

@@ -128,6 +128,16 @@ void Dispatcher::end_interrupted(Thread& thread, bool has_slept) {
   forget_call(thread);
 }
 
+bool Dispatcher::drop_saving_calls(ProcessId process) {
+  bool any = false;
+  for (const Key& key : thread_table_.threads_of(process)) {
+    Thread& thread = *thread_table_.find(key);
+    if (thread.call && thread.call->ioctl && disturbance_of(thread) == Disturbance::Death)
+      any |= caller_.stop_awaiting_save(thread.call->id);
+  }
+  return any;
+}
+
 // A held thread runs, as far as anyone can tell. So does a parked call's, until it is seen elsewhere.
 bool Dispatcher::is_running(sysv::CallId call) {
   const auto found = calls_.find(call);

@@ -220,6 +220,7 @@ void Server::let_exits_go() { parts_->exit_words.let_go(); }
 ExitHold Server::delay_exit(int32_t pid) { return parts_->lives.delay_exit(pid); }
 ExitHold Server::delay_recounts(sysv::KeySpaceId space) { return parts_->lives.delay_recounts(space); }
 ExitHold Server::let_go_early(ProcessId process) { return parts_->lives.let_go_early(process); }
+bool Server::drop_saving_calls(ProcessId process) { return parts_->dispatcher.drop_saving_calls(process); }
 bool Server::notice_exit(ProcessId process) { return parts_->lives.notice_exit(process); }
 void Server::notice_deaths() { parts_->lives.notice_deaths(); }
 

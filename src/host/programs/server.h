@@ -160,6 +160,9 @@ class Server {
   // still wait, and no on_departure comes. Its key space's recounts wait while the result lasts.
   ExitHold let_go_early(ProcessId process);
 
+  // Lets the threads of a killed process die whose calls wait for a save. False if it has none.
+  bool drop_saving_calls(ProcessId process);
+
   // Whether the process has begun to exit. If so its on_exit comes, perhaps at once.
   bool notice_exit(ProcessId process);
 

@@ -332,6 +332,7 @@ void Warden::let_exits_go() { impl_->guards_->exit_gate.reset(); }
 void Warden::refuse_new_programs(const std::string& why) { impl_->entry_->refuse_new(why); }
 void Warden::accept_new_programs() { impl_->entry_->accept_new(); }
 bool Warden::has_programs() const { return impl_->control_->runs > 0 || impl_->groups_.any_populated(); }
+bool Warden::has_killed() const { return impl_->control_->killed; }
 bool Warden::frozen() const {
   return impl_->control_->frozen || impl_->control_->thaws != impl_->reported_thaws_;
 }

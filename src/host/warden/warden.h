@@ -94,6 +94,9 @@ class Warden {
   // Whether any program is running, or any `keyspan run` still waits for its end to be committed.
   bool has_programs() const;
 
+  // Whether every program has had SIGKILL. One that waits in the kernel may last much longer.
+  bool has_killed() const;
+
   // True from just before a freeze until just after the thaw, when on_freeze hears of it. It is cheap.
   bool frozen() const;
 

@@ -234,6 +234,14 @@ void Caller::withdraw(CallId call) {
   if (found->second.shard) update(call, found->second, Update::Verb::Withdraw);
 }
 
+bool Caller::stop_awaiting_save(CallId call) {
+  if (!save_queue_.calls().contains(call)) return false;
+  const std::function<void()> give_result = save_queue_.take_result(call);
+  save_queue_.remove(call);
+  give_result ? give_result() : finish(call, {-kNeverSlept, {}, {}});
+  return true;
+}
+
 void Caller::catch_up(CallId call, std::function<void()> done) {
   ping(call, false, [done = std::move(done)](bool) { done(); });
 }

@@ -93,6 +93,10 @@ class Caller final : public ShardClient {
   // nobody.
   void withdraw(CallId call);
 
+  // For a call whose thread was killed. If it waits for a save, it ends at once: without effect, unless it
+  // has had that already. Otherwise returns false.
+  bool stop_awaiting_save(CallId call);
+
   // Calls `done` once the call has taken all that its home has offered so far, or has ended. In a rare race
   // that is never, so set a limit.
   void catch_up(CallId call, std::function<void()> done);

@@ -36,6 +36,11 @@ void SaveQueue::park(Invoke invoke, bool awaits_save) {
   line.push_back({std::move(invoke), !awaits_save});
 }
 
+void SaveQueue::remove(CallId call) {
+  for (auto& [object, line] : lines_)
+    std::erase_if(line, [&](const Parked& parked) { return parked.invoke.id == call; });
+}
+
 std::function<void()> SaveQueue::take_result(CallId call) {
   auto held = held_.extract(call);
   return held ? std::move(held.mapped().give) : nullptr;

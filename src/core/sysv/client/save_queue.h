@@ -26,6 +26,7 @@ class SaveQueue {
   absl::flat_hash_set<CallId> calls() const;
   bool is_in_the_way_of(const Invoke& invoke) const;
   void park(Invoke invoke, bool awaits_save);
+  void remove(CallId call);  // those behind it go on when the save is done
 
   // These two return the calls to send now, in order.
   std::vector<Invoke> on_saved(Place place);

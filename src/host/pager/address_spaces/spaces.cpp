@@ -463,7 +463,7 @@ void Spaces::on_leaving(programs::ProcessId process, sysv::KeySpaceId space, boo
   if (!releases && !owners_.contains(process)) return;
   if (const auto bound = by_process_.find(process); bound != by_process_.end())
     give_up_segments(entries_.at(bound->second));
-  leavers_[process] = {.saving = saving};
+  leavers_[process].saving = saving;
   exiting_[space].push_back(saving);
 }
 
@@ -477,10 +477,10 @@ void Spaces::on_sharer_leaving(programs::ProcessId leaver, programs::ProcessId f
   exiting_[entry.key_space].push_back(saving);
 }
 
-bool Spaces::excuse(programs::ProcessId process) {
+bool Spaces::excuse(programs::ProcessId process, bool is_about_to_leave) {
   const auto leaver = leavers_.find(process);
-  if (leaver == leavers_.end() || leaver->second.saving.expired()) return false;
-  leaver->second.is_excused = true;
+  if (!is_about_to_leave && (leaver == leavers_.end() || leaver->second.saving.expired())) return false;
+  leavers_[process].is_excused = true;
   return true;
 }
 

@@ -70,7 +70,7 @@ class Spaces final : public programs::ProcessObserver {
   bool has_exits_left() const { return !saved_.empty(); }  // for the next poll()
 
   // Pager::let_go. False unless the process's exit or exec waits for a save.
-  bool excuse(programs::ProcessId process);
+  bool excuse(programs::ProcessId process, bool is_about_to_leave);
 
   // While a page stays pinned. It waits until every other save is confirmed.
   void let_excused_go();

@@ -63,7 +63,9 @@ bool IoHolds::holds_back(SegmentId segment, PageRange range, pages::Access acces
 
 pages::Busy IoHolds::secure(const Leaving& leaving) {
   const PageRange extent{leaving.first, kExtentPages};
-  if (leaving.reason == Leaving::Reason::Final) {
+  // No program can see what a transfer stores after they were all killed, so a copy from then on is not
+  // stale.
+  if (leaving.reason == Leaving::Reason::Final || wiring_.programs_are_killed) {
     protect(leaving, leaving.written);
     segments_.file(leaving.segment).put_back(extent);
     folios_ = {};
