@@ -214,6 +214,7 @@ void Tracee::on_entry() {
   const user_regs_struct at_entry = registers();
   call_ = call_in(at_entry);
   awaits_entry_ = false;
+  repeats_at_ = 0;
   note_start(call_, at_entry.rip);
   Concern concern = examine(at_entry);
   begin_futex_wait(at_entry, concern.futex_wait);
@@ -256,6 +257,7 @@ void Tracee::on_exit(long result) {
       }
     }
     set(again);
+    repeats_at_ = again.rip;
     before_step_.reset();
     awaits_entry_ = true;
   } else if (std::exchange(visit_after_, false) && has_news(thread_, call_, result)) {
@@ -501,6 +503,20 @@ int Tracee::on_signal(int signal) {
   if (!job_control) resume_transfer();
   if (transfer_ && !warden::is_ignored(thread_, signal)) end_transfer();
   return saved_ ? keep_handler_out(signal) : signal;
+}
+
+// On Linux a thread uses no processor time while it sleeps, so those timers end no sleep.
+void Tracee::yield_to(int signal) const {
+  if (signal == 0 || saved_ || signal == SIGPROF || signal == SIGVTALRM || signal == SIGXCPU) return;
+  user_regs_struct now = registers();
+  const bool is_rewound = now.rip == repeats_at_;
+  if (!is_rewound && static_cast<int64_t>(now.rax) != os::kRestartAlways) return;
+  auto& number = is_rewound ? now.rax : now.orig_rax;
+  if (!programs::may_sleep(SystemCall{static_cast<int32_t>(number)}) ||
+      (handled_signals(thread_) >> (signal - 1) & 1) == 0)
+    return;
+  number = static_cast<uint32_t>(number) | kYielded << kYieldedShift;
+  set(now);
 }
 
 // Before 2.41, glibc ends a thread that is cancelled as its call returns, whatever the call has done. So the

@@ -56,6 +56,10 @@ class Tracee {
   // futex wait.
   bool pass_signal_back(int signal, Tracee& first) const;
 
+  // For a signal that it is about to get. If its System V call has so far only waited for the tracer, that
+  // starts again after the handler, and must then not sleep.
+  void yield_to(int signal) const;
+
   void resume(int signal = 0) const;
 
   // When it must be interrupted: a call that was started again times out, or a cancellation is due.
@@ -126,6 +130,7 @@ class Tracee {
   bool visit_after_ = false;
   Held held_ = Held::No;
   bool awaits_entry_ = false;  // it is to stop as its next call starts
+  uint64_t repeats_at_ = 0;    // the address of that call, if it has made way for one of Space's
   bool let_through_ = false;   // the last call that it stopped for has passed the filter
   std::optional<bool> parent_is_outside_;
   bool newborn_ = false;                         // a child of fork, which must visit before it runs

@@ -11,7 +11,6 @@
 #include "shim/ipc/lock_limit.h"
 #include "shim/memory/segment_door.h"
 #include "shim/runtime/agent.h"
-#include "shim/runtime/own_memory.h"
 #include "shim/runtime/questions.h"
 #include "shim/signals/cancellation.h"
 #include "sysv/named_semaphore.h"
@@ -32,11 +31,11 @@ long exchange_call(Exchange& exchange, const SystemCall& call, bool (*is_cancell
   const bool into_segment =
       call.number == SYS_msgrcv && touches_segment(call.arguments[1], call.arguments[2] + sizeof(long));
   size_t values = 0;
-  for (OwnMemory memory;;) {
+  for (;;) {
     bool is_outdated = false;
     const long result = exchange.run([&](Seat& seat, programs::Frame& frame, programs::Output& output) {
       if (is_cancelled != nullptr && is_cancelled()) return long{-EINTR};
-      programs::Marshal marshal(call, seat.limits, memory, frame, seat.slot->data());
+      programs::Marshal marshal(call, seat.limits, exchange, frame, seat.slot->data());
       const bool guesses =
           sets_all && values == 0 && seat.last_set == static_cast<int32_t>(call.arguments[0]);
       const size_t guess = std::exchange(seat.last_set_size, 0);

@@ -2,7 +2,9 @@
 
 #include <cstring>
 
+#include "shim/memory/segment_door.h"
 #include "shim/runtime/agent.h"
+#include "shim/runtime/own_memory.h"
 #include "shim/signals/due_signals.h"
 
 namespace keyspan::shim {
@@ -59,14 +61,27 @@ Seat* Exchange::begin() {
   }
 }
 
-// This waits for the agent, so a signal that comes meanwhile counts as ending the call's sleep.
+// Follows each wait on the way to the agent, with handlers blocked. The call had begun, so a signal that came
+// meanwhile ends its sleep.
+void Exchange::note_due_handler(SignalSet own_mask) {
+  const SignalSet program_mask = visit_ != nullptr ? visit_->signal_mask : own_mask;
+  handled_ |= intent_.began != 0 && is_handler_due(program_mask | kForProcessorTime);
+}
+
+bool Exchange::read(uintptr_t address, void* to, size_t size) {
+  if (!touches_segment(address, size)) return OwnMemory().read(address, to, size);
+  const SignalsBlocked blocked{SignalsBlocked::OnlyHandled()};
+  const bool is_read = OwnMemory().read(address, to, size);
+  note_due_handler(blocked.before());
+  return is_read;
+}
+
 [[gnu::noinline]] bool Exchange::prepare() {
   borrowed_.reset();
   {
     const SignalsBlocked blocked;
     if (take_seat(need_, intent_) == nullptr) return false;
-    const SignalSet program_mask = visit_ != nullptr ? visit_->signal_mask : blocked.before();
-    handled_ |= intent_.began != 0 && is_handler_due(program_mask | kForProcessorTime);
+    note_due_handler(blocked.before());
   }
   return kept_call_file() >= 0 || borrowed_.emplace().get() >= 0;
 }
@@ -85,6 +100,7 @@ std::optional<long> Exchange::submit(Seat& seat, Frame frame, Output output) {
                             : raw(SYS_ioctl, file_, command, output.address);
   has_waited_ = true;
   if (sleeps_in_visit && returned == -EAGAIN) {
+    note_due_handler(0);
     signal_was_first_ = !handled_ && is_handler_due(visit_->signal_mask);
     return std::nullopt;
   }

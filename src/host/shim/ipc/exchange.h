@@ -5,6 +5,7 @@
 #include "abi/visit.h"
 #include "shim/ipc/call_file.h"
 #include "shim/ipc/seat.h"
+#include "shim/runtime/kernel.h"
 
 namespace keyspan::shim {
 
@@ -35,11 +36,15 @@ class Exchange {
     }
   }
 
+  // For `fill`: copies an argument, whose page may be on another node. False if the address is bad.
+  bool read(uintptr_t address, void* to, size_t size);
+
   uint64_t detail() const { return outcome_.detail; }  // as in Outcome
 
  private:
   Seat* begin();
   bool prepare();
+  void note_due_handler(SignalSet own_mask);
   std::optional<long> submit(Seat& seat, programs::Frame frame, programs::Output output);
   std::optional<long> on_answer(long result, const programs::Output& output);
   std::optional<long> on_interruption();

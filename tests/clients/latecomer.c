@@ -1,0 +1,38 @@
+// latecomer WAY KEY: once its input ends, makes a call that must sleep, and ends with its errno. With "ops"
+// or "limit", that argument is in a segment, which "fill" has prepared.
+
+#include <errno.h>
+#include <poll.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/sem.h>
+#include <sys/shm.h>
+#include <time.h>
+#include <unistd.h>
+
+static struct Arguments {
+  struct sembuf take;
+  struct timespec limit;
+} own = {{0, -1, 0}, {2, 0}};
+
+static void on_signal(int number) { (void)number; }
+
+int main(int count, char** words) {
+  if (count != 3) return 2;
+  const char* way = words[1];
+  struct Arguments* shared = shmat(shmget(atoi(words[2]), 4096, IPC_CREAT | 0600), NULL, 0);
+  if (strcmp(way, "fill") == 0) {
+    *shared = own;
+    return 0;
+  }
+  const int set = semget(IPC_PRIVATE, 1, 0600);
+  signal(SIGUSR1, on_signal);
+  puts("ready");
+  fflush(stdout);
+  poll(&(struct pollfd){STDIN_FILENO, POLLIN, 0}, 1, -1);  // a read would need the tracer
+  semtimedop(set, strcmp(way, "ops") == 0 ? &shared->take : &own.take, 1,
+             strcmp(way, "limit") == 0 ? &shared->limit : &own.limit);
+  return errno;
+}
