@@ -85,14 +85,22 @@ int access(const char* path, int mode) { return (next = next ?: dlsym(RTLD_NEXT,
     assert cluster.run(0, ["env", f"LD_PRELOAD={wrapper}", user, f"/proc/{holder}"], check=False).returncode == 0
 
 
+@pytest.mark.parametrize("program", [DYNAMIC, STATIC], ids=lambda path: path.name)
 @pytest.mark.parametrize("way", SCHEDULER)
-def test_the_scheduler_gives_one_message_for_the_living(cluster, holder, dead, way):
-    done = cluster.run(0, [DYNAMIC, way, holder])
-    assert done.stdout == f"{errno.ESRCH}\n" * 2
-    assert_told(done, holder)
-    for node, pid, error in [(1, holder, 0), (0, dead, errno.ESRCH), (1, dead, errno.ESRCH)]:
-        done = cluster.run(node, [DYNAMIC, way, pid])
-        assert (done.stdout, done.stderr) == (f"{error}\n" * 2, "")
+def test_the_scheduler_finds_the_living_and_not_the_dead(cluster, holder, dead, program, way):
+    for node in [0, 1]:
+        for pid, error in [(holder, 0), (dead, errno.ESRCH)]:
+            done = cluster.run(node, [program, way, pid])
+            assert (done.stdout, done.stderr) == (f"{error}\n" * 2, "")
+
+
+def test_the_scheduler_gives_another_nodes_values(cluster):
+    command = cluster.command(1, ["nice", "-n", "7", "chrt", "--batch", "0", "sh", "-c", "echo $$; read line"])
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+        pid = int(process.stdout.readline())
+        ask = f"import os; print(os.getpriority(0, {pid}), os.sched_getscheduler({pid}), *os.sched_getparam({pid}))"
+        answers = {cluster.run(node, ["python3", "-c", ask]).stdout for node in [0, 1]}
+    assert answers == {f"{min(os.nice(0) + 7, 19)} {os.SCHED_BATCH} 0\n"}
 
 
 @pytest.mark.parametrize("program", [DYNAMIC, STATIC], ids=lambda path: path.name)

@@ -18,6 +18,7 @@
 #include "shim/locks/segment_locks.h"
 #include "shim/memory/segment.h"
 #include "shim/proc/absence.h"
+#include "shim/proc/scheduling.h"
 #include "shim/process/forks.h"
 #include "shim/process/groups.h"
 #include "tracer/direct_io.h"
@@ -118,6 +119,7 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
   if (shim::looks_at_path(call.number))
     return {.before = may_name_semaphore(thread, call, space),
             .after = !is_plain_look(thread, call, space != nullptr)};
+  if (shim::reads_scheduling(call.number)) return {.after = shim::scheduled_process(call) > 0};
   // A thread in a System V call can take the signal that woke this one, which would then not stop.
   if (is_reported_wait(call.number)) {
     if (space == nullptr || !space->is_shared() || !space->uses_system_v()) return {};
@@ -245,6 +247,7 @@ bool has_news(pid_t thread, const programs::SystemCall& call, long result) {
   if (shim::looks_at_path(call.number))
     return result == -ENOENT ||
            (shim::may_be_mistaken(std::max(-result, 0L)) && may_find_stand_in(thread, call));
+  if (shim::reads_scheduling(call.number)) return result == -ESRCH;
   if (is_reported_wait(call.number)) return false;
   switch (call.number) {
     case SYS_execve:

@@ -61,6 +61,9 @@ constexpr Route kFromExecutables[] = {
     {SYS_waitid},
     {SYS_pidfd_open},
     {SYS_tgkill, {{2, kAll, 0}}},  // runtimes send their own threads other signals all the time
+    {SYS_getpriority},
+    {SYS_sched_getscheduler},
+    {SYS_sched_getparam},
     {SYS_getpgid},
     {SYS_getsid},
     {SYS_getpgrp},

@@ -1,11 +1,9 @@
-// libc's functions by which a program asks its own kernel whether a process lives. stat.cpp, listings.cpp and
-// process_list.cpp have the others.
+// libc's functions by which a program asks its own kernel whether a process lives. stat.cpp, listings.cpp,
+// process_list.cpp and scheduling.cpp have the others.
 
 #include "shim/proc/absence.h"
 
 #include <fcntl.h>
-#include <sched.h>
-#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -35,14 +33,6 @@ KS_NEXT(readlink, ssize_t(const char*, char*, size_t))
 KS_NEXT(readlinkat, ssize_t(int, const char*, char*, size_t))
 KS_NEXT(__readlink_chk, ssize_t(const char*, char*, size_t, size_t))
 KS_NEXT(__readlinkat_chk, ssize_t(int, const char*, char*, size_t, size_t))
-KS_NEXT(getpriority, int(int, id_t))
-KS_NEXT(sched_getscheduler, int(pid_t))
-KS_NEXT(sched_getparam, int(pid_t, sched_param*))
-
-int reviewed_for(pid_t pid, int result) {
-  if (result == -1 && errno == ESRCH && pid < kFirstOutsideParent && lives_elsewhere(pid)) warn_of_look(pid);
-  return result;
-}
 
 // Not inlined, so that a path without a number needs little stack.
 [[gnu::noinline]] bool leads_to_proc(int folder, std::string_view path) {
@@ -191,18 +181,6 @@ KS_REPLACE(ssize_t, readlink, const char* path, char* target, size_t size) {
 KS_REPLACE(ssize_t, readlinkat, int folder, const char* path, char* target, size_t size) {
   return on_any_node(folder, path,
                      [&](const char* name) { return next_readlinkat.get()(folder, name, target, size); });
-}
-
-KS_REPLACE(int, getpriority, int kind, id_t id) {
-  return reviewed_for(kind == PRIO_PROCESS ? static_cast<pid_t>(id) : 0, next_getpriority.get()(kind, id));
-}
-
-KS_REPLACE(int, sched_getscheduler, pid_t pid) {
-  return reviewed_for(pid, next_sched_getscheduler.get()(pid));
-}
-
-KS_REPLACE(int, sched_getparam, pid_t pid, sched_param* parameters) {
-  return reviewed_for(pid, next_sched_getparam.get()(pid, parameters));
 }
 
 // What programs built with _FORTIFY_SOURCE call.

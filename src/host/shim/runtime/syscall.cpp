@@ -11,6 +11,7 @@
 #include "shim/memory/vectored_io.h"
 #include "shim/proc/absence.h"
 #include "shim/proc/handles.h"
+#include "shim/proc/scheduling.h"
 #include "shim/process/forks.h"
 #include "shim/process/groups.h"
 #include "shim/process/process.h"
@@ -34,6 +35,10 @@ T* pointer(long word) {
   const auto& [a, b, c, d, e, f] = call.arguments;
   if (programs::is_marshalled(call.number)) {
     result = perform(call);
+    return true;
+  }
+  if (reads_scheduling(call.number)) {
+    result = review_scheduling(call, raw(call.number, a, b));
     return true;
   }
   if (looks_at_path(call.number)) {

@@ -21,6 +21,7 @@
 #include "shim/memory/views.h"
 #include "shim/proc/absence.h"
 #include "shim/proc/handles.h"
+#include "shim/proc/scheduling.h"
 #include "shim/proc/states.h"
 #include "shim/process/forks.h"
 #include "shim/process/groups.h"
@@ -159,6 +160,8 @@ extern "C" [[noreturn]] void keyspan_visit(Visit& visit) {
     result = before(visit);
   } else if (looks_at_path(visit.call.number)) {
     result = review_look(visit.call, visit.result);
+  } else if (reads_scheduling(visit.call.number)) {
+    result = review_scheduling(visit.call, visit.result);
   } else if (visit.call.number == SYS_read && visit.result > 0) {
     const auto& [descriptor, buffer, size, d, e, f] = visit.call.arguments;
     result = review_read(static_cast<int>(descriptor), std::span(reinterpret_cast<char*>(buffer), size),

@@ -1,0 +1,24 @@
+#pragma once
+
+// How a process of another node is scheduled, from the copy of its /proc/PID/stat.
+
+#include <sys/resource.h>
+
+#include "abi/marshal.h"
+
+namespace keyspan::shim {
+
+constexpr bool reads_scheduling(long number) {
+  return number == SYS_getpriority || number == SYS_sched_getscheduler || number == SYS_sched_getparam;
+}
+
+// The pid that such a call names, or 0.
+constexpr pid_t scheduled_process(const programs::SystemCall& call) {
+  if (call.number != SYS_getpriority) return static_cast<pid_t>(call.arguments[0]);
+  return static_cast<int>(call.arguments[0]) == PRIO_PROCESS ? static_cast<pid_t>(call.arguments[1]) : 0;
+}
+
+// For such a call that has given `result`. Returns its true result, or -errno.
+long review_scheduling(const programs::SystemCall& call, long result);
+
+}  // namespace keyspan::shim
