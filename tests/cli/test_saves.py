@@ -6,7 +6,7 @@ import subprocess
 import sys
 
 import pytest
-from localcluster import LocalCluster
+from localcluster import LocalCluster, run_checked
 from support import PIPES, read_line
 
 CREATE = """
@@ -86,6 +86,20 @@ def test_a_choice_outlasts_a_change_of_user_and_a_strict_one_the_environment(tmp
         ]:
             cluster.keyspan("run", "--node", 0, *words)
         assert lazy_keys(cluster) == {5, 6}
+
+
+@pytest.mark.parametrize("limit", ["unlimited", "600"])
+def test_a_daemon_with_no_environment_keeps_its_jobs_strict_saves(tmp_path, limit):
+    create = tmp_path / "create"
+    subprocess.run(["gcc", "-o", create, "-xc", "-"], input=CREATE, text=True, check=True)
+    (tmp_path / "config.toml").write_text("pages.strict_saves = false\n")
+    script = f"(while kill -0 $$ 2>/dev/null; do sleep 0.01; done; {create} $0 0; echo $?) &"
+    with LocalCluster(2, ["--config", tmp_path / "config.toml"]) as cluster:
+        for key, saves in [(1, "strict"), (2, "lazy")]:
+            job = cluster.command(0, ["env", "-i", "sh", "-c", script, key])
+            done = run_checked(["prlimit", f"--cpu={limit}", *job], env={**os.environ, "KEYSPAN_SAVES": saves})
+            assert done.stdout.endswith("0\n")
+        assert lazy_keys(cluster) == {2}
 
 
 def test_a_slow_job_is_told_and_its_profile_names_the_release():

@@ -12,8 +12,13 @@ namespace {
 
 // A runner and its tracer have their job's variables behind a shield.
 std::string saves_of(pid_t process) {
-  const std::string own = variable_of(process, kSavesVariable);
-  return own.empty() ? variable_of(process, enter::kVariableShield + std::string(kSavesVariable)) : own;
+  const auto value_of = [&](const std::string& name) -> std::string {
+    if (process != getpid()) return variable_of(process, name);
+    const char* value = getenv(name.c_str());
+    return value != nullptr ? value : "";
+  };
+  const std::string own = value_of(kSavesVariable);
+  return own.empty() ? value_of(enter::kVariableShield + std::string(kSavesVariable)) : own;
 }
 
 // A daemon has lost its forebears, but not its job's tracer.

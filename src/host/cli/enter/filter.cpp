@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "cli/enter/enter.h"
+#include "model/lazy_segments.h"
 #include "os/packet.h"
 #include "os/pidfd.h"
 #include "tracer/launcher.h"
@@ -92,8 +93,9 @@ Helper start_tracer(Admission& admission) {
   const os::Fd lifeline = std::move(admission.lifeline);
   const os::Fd events = open_in(admission.cgroup, "cgroup.events", O_RDONLY);
   return meet_helper([&](const os::Fd& ours, const os::Fd& theirs) {
+    const char is_strict = callers_variable(kSavesVariable) == "strict" ? 1 : 0;
     const bool asked =
-        os::send_packet(ours.get(), "", 1,
+        os::send_packet(ours.get(), &is_strict, 1,
                         std::array{admission.cgroup.get(), events.get(), lifeline.get()}) &&
         warden::send_packet(admission.agent.get(), warden::EntryPacket::Trace, {}, std::array{theirs.get()});
     os::must(asked ? 0 : -1, "cannot ask the agent for a tracer");
@@ -102,9 +104,11 @@ Helper start_tracer(Admission& admission) {
 
 void become_tracer() {
   std::array<os::Fd, 3> given;
-  char byte = 0;
-  if (getuid() != 0 || os::receive_packet(STDIN_FILENO, &byte, 1, given) <= 0)
+  char is_strict = 0;
+  if (getuid() != 0 || os::receive_packet(STDIN_FILENO, &is_strict, 1, given) <= 0)
     throw std::runtime_error("only the agent starts a tracer");
+  // One that the runner forks has the job's variables already.
+  if (is_strict != 0) setenv((kVariableShield + std::string(kSavesVariable)).c_str(), "strict", 1);
   const auto& [cgroup, events, lifeline] = given;
   // It belongs to the job, as the runner does; see warden::Cgroups.
   os::must(write(open_in(cgroup, "../cgroup.procs", O_WRONLY).get(), "0", 1), "cannot join the job's cgroup");
