@@ -29,6 +29,6 @@ With both fixes, none of 9 million lazy samples broke the rule, and 9% held a pr
 
 The first fix costs one more save when a node takes a run back from another writer. Neither fix was timed.
 
-**Left as it is.** A turn that only reads counts towards the three if a trusted forecast has mapped the lock's pages for writing, since nothing shows that they were not written. The audit counts such turns too.
+**Left as it is.** A turn that only reads counts towards the three if a trusted forecast has mapped the lock's pages for writing, since nothing shows that they were not written. The audit counted such turns too, until [both were changed](reads-make-private-run.md).
 
 **Set aside.** Shrinking the lock below 64 KB would have hidden both bugs, and so would excusing every unlocked page.

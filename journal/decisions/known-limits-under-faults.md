@@ -35,8 +35,8 @@
 
 ## Without strict saves
 
-A *private run* is 64 KB or more that one node keeps rewriting, and no other node reads. It stays unsaved from the third release in a row that finds it written. It is saved when another node wants it, when its
-writer detaches or exits, and within about six of its own periods after the rewriting stops. That wait is at least 10 ms for each MB of the node's private runs, and a run written twice waits as long
+A *private run* is 64 KB or more that one node keeps rewriting, and no other node reads. It stays unsaved once three releases in a row have saved changes to it. It is saved when another node wants it, when its
+writer forks, detaches or exits, and within about six of its own periods after the rewriting stops. That wait is at least 10 ms for each MB of the node's private runs, and a run written twice waits as long
 if no release comes.
 
 The node also guesses, from what any of its processes has done, and gives unused rights back within 200 ms. Pages mapped beyond a run's end, usually an eighth of it at most, count as written. It takes:
