@@ -118,6 +118,17 @@ def cluster_with(folder, setting):
     return SpreadCluster(nodes=3, up_options=["--config", folder / "settings"])
 
 
+def test_a_worker_with_no_environment_keeps_its_jobs_strict_saves(folder):
+    (folder / "settings").write_text("pages.strict_saves = false")
+    with SpreadCluster(nodes=2, up_options=["--config", folder / "settings"]) as cluster:
+        for key, saves in [(1, "strict"), (2, "lazy")]:
+            code = f"wait(start('libc.shmget({key}, 1, 0o1600)', lambda: os.unsetenv('KEYSPAN_SAVES')))"
+            cluster.job(master(code + f"; assert libc.shmget({key}, 0, 0) >= 0"), "--saves", saves, nodes="node1")
+        top = json.loads(cluster.keyspan("top", "--json", "--interval", "0.1").stdout)
+    assert places(folder) == ["away"] * 2
+    assert [segment["key"] for segment in top["lazy_segments"]] == [2]
+
+
 def test_root_can_forbid_it(folder):
     with cluster_with(folder, "off") as cluster:
         assert "`spread`" in cluster.job(master("wait(start(''))"), nodes="node1").stderr

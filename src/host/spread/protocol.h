@@ -122,9 +122,10 @@ struct Launch {
   int32_t group = 0;
   int32_t session = 0;
   int32_t witness = 0;
+  bool has_strict_saves = false;  // even if its environment has lost that choice
 
   KS_FIELDS(plan, obstacle, rights, program, program_id, is_script, arguments, environment, folder, folder_id,
-            files, umask, persona, blocked, ignored, parent, group, session, witness)
+            files, umask, persona, blocked, ignored, parent, group, session, witness, has_strict_saves)
 };
 
 // From the runner to its own agent, before the worker runs.

@@ -46,6 +46,9 @@ struct Admission {
   std::string shim;
 };
 
+// For a tracer that would not inherit its job's variables. Call it there, or before fork_tracer().
+void choose_strict_saves();
+
 // Empty if it is not set. It works until the program's environment is restored.
 std::string_view callers_variable(std::string_view name);
 

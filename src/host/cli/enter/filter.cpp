@@ -79,6 +79,8 @@ bool has_cpu_limit() {
 
 }  // namespace
 
+void choose_strict_saves() { setenv((kVariableShield + std::string(kSavesVariable)).c_str(), "strict", 1); }
+
 Helper fork_tracer(Admission& admission) {
   const os::Fd lifeline = std::move(admission.lifeline);
   const os::Fd events = open_in(admission.cgroup, "cgroup.events", O_RDONLY);
@@ -108,7 +110,7 @@ void become_tracer() {
   if (getuid() != 0 || os::receive_packet(STDIN_FILENO, &is_strict, 1, given) <= 0)
     throw std::runtime_error("only the agent starts a tracer");
   // One that the runner forks has the job's variables already.
-  if (is_strict != 0) setenv((kVariableShield + std::string(kSavesVariable)).c_str(), "strict", 1);
+  if (is_strict != 0) choose_strict_saves();
   const auto& [cgroup, events, lifeline] = given;
   // It belongs to the job, as the runner does; see warden::Cgroups.
   os::must(write(open_in(cgroup, "../cgroup.procs", O_WRONLY).get(), "0", 1), "cannot join the job's cgroup");

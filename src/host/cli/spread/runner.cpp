@@ -197,6 +197,7 @@ void Runner::start(const char* run_dir) {
   for (const std::string& cgroup : rights.cgroups) join(cgroup);
   admission_ = enter_as(rights, run_dir);
   std::vector<os::Fd> pipes = forward_files();
+  if (launch_.has_strict_saves) enter::choose_strict_saves();
   tracer_ = enter::fork_tracer(admission_);
   events_ = open_in_cgroup("cgroup.events", O_RDONLY);
   os::must(setns(admission_.init.get(), CLONE_NEWPID | CLONE_NEWIPC), "cannot enter the node");

@@ -23,6 +23,7 @@
 #include "os/standard_error.h"
 #include "os/unix_socket.h"
 #include "shim/runtime/kernel.h"
+#include "shim/runtime/questions.h"
 
 namespace keyspan::spread {
 namespace {
@@ -373,7 +374,10 @@ void StandIn::leave_heir() {
 void stand_in(const char* plan, const Program& program) {
   const SignalSet blocked = set_blocked(kAllSignals);
   prctl(PR_SET_NAME, basename(program.path));
-  Launch launch{.plan = plan, .program = program.path, .blocked = blocked};
+  Launch launch{.plan = plan,
+                .program = program.path,
+                .blocked = blocked,
+                .has_strict_saves = shim::ask_tracer(shim::Question::InheritsStrictSaves) != 0};
   if (const std::string why = StandIn(program, launch).run(); !why.empty()) say(program.path, kStays + why);
   set_blocked(blocked);
   program.run_here();
