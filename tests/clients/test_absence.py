@@ -197,3 +197,18 @@ def test_a_crashed_machines_process_is_dead_only_with_its_locks_released(key):
             assert own.run(0, look).stdout == "perl\n0\n1"
             own.drill("crash", 3)
             assert own.run(0, look).stdout == "1\n0"
+
+
+def test_root_needs_its_capability_to_signal_another_users_process(cluster):
+    command = cluster.command(1, [*NOBODY, "sh", "-c", "echo $$; read line"])
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+        ask = ["perl", "-e", f"print kill(0, {int(process.stdout.readline())}) ? 0 : $! + 0"]
+        for node in [0, 1]:
+            assert cluster.run(node, ask).stdout == "0"
+            assert cluster.run(node, ["setpriv", "--bounding-set=-kill", "--inh-caps=-kill", *ask]).stdout == str(errno.EPERM)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: remote-pid-silent-misses")
+@pytest.mark.parametrize("tool", ["taskset -p", "prlimit -p", "renice -n 19 -p"])
+def test_tools_find_another_nodes_process(cluster, holder, tool):
+    assert cluster.run(0, [*tool.split(), holder], check=False).returncode == 0

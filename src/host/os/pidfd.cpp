@@ -1,12 +1,11 @@
 #include "os/pidfd.h"
 
 #include <fmt/format.h>
-#include <linux/capability.h>
 
-#include <array>
 #include <thread>
 
 #include "os/bounded_call.h"
+#include "os/capabilities.h"
 #include "os/fd.h"
 #include "os/standard_error.h"
 #include "os/start_thread.h"
@@ -20,15 +19,10 @@ void tell(int pidfd, std::string_view text, IfFull if_full) {
     return;
 
   // The program chose the file, so this thread writes there without root's capabilities.
-  __user_cap_header_struct thread{_LINUX_CAPABILITY_VERSION_3};
-  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> held{};
-  if (syscall(SYS_capget, &thread, held.data()) != 0) return;
-  auto lowered = held;
-  for (auto& word : lowered) word.effective = 0;
-  if (syscall(SYS_capset, &thread, lowered.data()) != 0) return;
+  const CapabilitiesLowered lowered(CapabilitiesLowered::kAll);
+  if (!lowered) return;
   const std::string line = fmt::format("keyspan: {}\n", text);
   std::ignore = write(stream.get(), line.data(), line.size());
-  syscall(SYS_capset, &thread, held.data());
 }
 
 void tell_apart(int pidfd, std::string_view text, IfFull if_full) try {

@@ -8,6 +8,7 @@
 
 #include <thread>
 
+#include "os/capabilities.h"
 #include "os/pidfd.h"
 #include "os/spare_pids.h"
 
@@ -140,7 +141,9 @@ int SignalRelay::spawn(Sender& sender) {
 
   os::Fd room(dup(pid_namespace_));  // for the pidfd
   if (!room) return EAGAIN;
-  const long pid = from_namespace(pid_namespace_, [&] {
+  const long pid = from_namespace(pid_namespace_, [&]() -> long {
+    const os::CapabilitiesLowered lowered(signal.cap_kill ? 0 : CAP_TO_MASK(CAP_KILL));
+    if (!lowered) return -EAGAIN;
     return os::clone_with_pid(
         {.flags = CLONE_VM | CLONE_FILES | CLONE_FS}, signal.sender, [&](clone_args& child) {
           return clone_and_call(child, signal.real_uid, signal.cap_kill ? 0 : signal.effective_uid,

@@ -271,8 +271,9 @@ struct Kill {
   uint64_t value = 0;
   uint32_t real_uid = 0;
   uint32_t effective_uid = 0;
+  bool cap_kill = false;
 
-  KS_FIELDS(target, number, queued, value, real_uid, effective_uid)
+  KS_FIELDS(target, number, queued, value, real_uid, effective_uid, cap_kill)
 };
 
 struct Done {

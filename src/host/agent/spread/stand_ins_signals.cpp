@@ -100,7 +100,7 @@ bool StandIns::send_for_worker(const programs::Signal& signal,
                                     [=] { done(error, target, sender); });
     });
     worker->channel->send(spread::Kill{target, signal.number, signal.queued, signal.value, signal.real_uid,
-                                       signal.cap_kill ? 0 : signal.effective_uid});
+                                       signal.cap_kill ? 0 : signal.effective_uid, signal.cap_kill});
   }
   return true;
 }

@@ -19,6 +19,7 @@
 #include "cli/spread/real_files.h"
 #include "cli/spread/real_locks.h"
 #include "cli/spread/real_pipes.h"
+#include "os/capabilities.h"
 #include "os/pidfd.h"
 #include "os/standard_error.h"
 #include "os/unix_socket.h"
@@ -299,7 +300,9 @@ void StandIn::pass_signals_on() {
 
 // A worker of root's may have given up rights since it started.
 int StandIn::send_for_worker(const Kill& kill) {
+  const os::CapabilitiesLowered lowered(kill.cap_kill ? 0 : CAP_TO_MASK(CAP_KILL));
   const bool is_root = getuid() == 0;
+  if (is_root && !lowered) return EAGAIN;
   if (const long error = is_root ? raw(SYS_setresuid, kill.real_uid, kill.effective_uid, 0) : 0)
     return -error;
   siginfo_t info{.si_signo = kill.number, .si_code = SI_QUEUE};
