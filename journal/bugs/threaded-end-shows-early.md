@@ -5,10 +5,10 @@ Found by the model tester `clients`. A worker whose second thread made the calls
 **Cause.** Only one thread was [held](../decisions/held-exits.md). That keeps the files open and the parent waiting. But the first thread's end shows in `/proc`, and any thread's shows to its own children.
 
 **Fix.** Every exit word of an ending process is held. A thread gets a word before it makes a child, and the first caller gives one to the first thread.
+Go's and musl's first threads have no robust list, so the shim registers an empty one before they make a second thread. No Go program was tried.
 
 **Test.** `test_no_thread_shows_its_processs_end_during_a_cut`.
 
-**Cost.** A later thread's first `fork` or spawn asks the agent for a slot.
+**Cost.** A later thread's first `fork` or spawn asks the agent for a slot. Every `clone` and `vfork` of a static program goes by way of the tracer.
 
-**Left.** One thread can give another a word only if that has glibc's robust list, and it is empty. So the first thread of a Go or musl program still shows Z early, unless it has made a call itself.
-So does a static program's later thread show its end to its children, if it has made no call.
+**Left.** One thread can give another a word only if that has a robust list like glibc's, and it is empty. So a first thread that has made no call still shows Z early if it holds a robust mutex, or has used one of musl's. A program with its own seccomp filter has no words at all, and a dynamic one's `vfork` gives none.

@@ -97,10 +97,12 @@ def test_a_threaded_exit_holds_no_other_whichever_thread_is_last(world):
     assert (parent.wait(60), world.observer(f"semctl({id}, GETVAL)")) == (0, 0)
 
 
-@pytest.mark.parametrize("program, callers", [*(("delegator", n) for n in (1, 2, 3)), ("delegator-static", 1)])
-def test_no_thread_shows_its_processs_end_during_a_cut(world, program, callers):
-    id = world.set(0, 0)
-    runner = world.machines.start(VICTIM, [CLIENTS / program, id, callers], stdout=subprocess.PIPE)
+@pytest.mark.parametrize("callers", [1, 2, 3])
+@pytest.mark.parametrize("compiler", ["gcc", "gcc -static", "musl-gcc", "musl-gcc -static"])
+def test_no_thread_shows_its_processs_end_during_a_cut(world, compiler, callers, tmp_path):
+    id, program = world.set(0, 0), tmp_path / "delegator"
+    subprocess.run([*compiler.split(), Path(__file__).with_name("delegator.c"), "-o", program], check=True)
+    runner = world.machines.start(VICTIM, [program, id, callers], stdout=subprocess.PIPE)
     eventually(lambda: world.observer(f"semctl({id}, GETVAL), semctl({id}, GETVAL, 1)") == (1, callers == 3))
     pid = program_of(runner)
     world.machines.drill("cut", VICTIM)

@@ -34,11 +34,22 @@ bool may_have_segments(pid_t thread, const Space* space) {
   return space != nullptr ? space->may_have_segments(thread) : has_segment(thread);
 }
 
+// Whether shim::prepare_for_thread or prepare_for_child has work to do. The preloaded shim needs no telling.
+bool lacks_exit_word(pid_t thread, uint64_t flags, const Space* space) {
+  if (space == nullptr || !space->is_resident()) return false;
+  const bool is_first = tgkill(thread, thread, 0) == 0;
+  if (is_first != ((flags & CLONE_THREAD) != 0)) return false;
+  const robust_list_head* head = nullptr;
+  size_t size = 0;
+  if (is_first) syscall(SYS_get_robust_list, thread, &head, &size);
+  return head == nullptr && !warden::has_own_filter(thread);
+}
+
 Concern concern_of_clone(pid_t thread, uint64_t flags, const Space* space) {
   const bool shares_undo = (flags & (CLONE_SYSVSEM | CLONE_THREAD)) == CLONE_SYSVSEM;
   const bool copies = (flags & CLONE_VM) == 0;
   const bool uses_segments = (copies || shim::announces_exit(flags)) && may_have_segments(thread, space);
-  return {.before = shares_undo || (uses_segments && !copies),
+  return {.before = shares_undo || (uses_segments && !copies) || lacks_exit_word(thread, flags, space),
           .after = shares_undo || (uses_segments && copies)};
 }
 
@@ -206,6 +217,8 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
       return {.after = true};
     case SYS_fork:
       return concern_of_clone(thread, 0, space);
+    case SYS_vfork:
+      return concern_of_clone(thread, CLONE_VM | CLONE_VFORK, space);
     case SYS_clone:
       return concern_of_clone(thread, call.arguments[0], space);
     case SYS_clone3: {

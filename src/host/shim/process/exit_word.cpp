@@ -36,6 +36,11 @@ bool contains(const robust_list_head& head, uintptr_t address) {
   return false;
 }
 
+void register_empty(robust_list_head& head) {
+  head = {{&head.list}, kWordOffset, nullptr};
+  marked(SYS_set_robust_list, &head, sizeof(head));
+}
+
 // A page that one thread has read would hold no other.
 long unused_offset() {
   timespec now{};
@@ -86,8 +91,7 @@ void ExitWord::link(int file) {
   auto* entry = reinterpret_cast<Entry*>(pages_ + kPage);
   if (head == nullptr) {
     head = &entry->own_head;
-    *head = {{&head->list}, kWordOffset, nullptr};
-    marked(SYS_set_robust_list, head, sizeof(*head));
+    register_empty(*head);
   }
   entry->previous = head;
   entry->link = head->list;
@@ -97,6 +101,15 @@ void ExitWord::link(int file) {
 
 void ExitWord::unmap() {
   if (pages_ != 0) raw(SYS_munmap, std::exchange(pages_, 0), 2 * kPage);
+}
+
+void prepare_for_thread() {
+  static robust_list_head first_threads;
+  robust_list_head* head = nullptr;
+  size_t size = 0;
+  if (raw(SYS_gettid) == raw(SYS_getpid) && marked(SYS_get_robust_list, 0, &head, &size) == 0 &&
+      head == nullptr)
+    register_empty(first_threads);
 }
 
 }  // namespace keyspan::shim

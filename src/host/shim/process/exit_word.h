@@ -26,4 +26,8 @@ class ExitWord {
   uintptr_t pages_;  // the file's, and then one for the entry
 };
 
+// Only a thread itself can register a robust list, and Go's and musl's have none. Before the first thread
+// makes another, this gives it an empty one, for arm_other().
+void prepare_for_thread();
+
 }  // namespace keyspan::shim

@@ -23,12 +23,14 @@
 #include "shim/proc/handles.h"
 #include "shim/proc/scheduling.h"
 #include "shim/proc/states.h"
+#include "shim/process/exit_word.h"
 #include "shim/process/forks.h"
 #include "shim/process/groups.h"
 #include "shim/process/process.h"
 #include "shim/runtime/agent.h"
 #include "shim/runtime/bad_pointers.h"
 #include "shim/runtime/descriptors.h"
+#include "shim/runtime/questions.h"
 #include "shim/signals/signals_blocked.h"
 
 namespace keyspan::shim {
@@ -73,9 +75,13 @@ std::optional<long> before(Visit& visit) {
       announce_exec(true);
       if (visit.lost_preload && !visit.has_own_filter) leave_with_shim(visit);
       return std::nullopt;
+    case SYS_fork:
+    case SYS_vfork:
     case SYS_clone:
     case SYS_clone3:
       if (!allows_clone(call)) return -EINVAL;
+      if (!has_own_filter())
+        (clone_flags(call) & CLONE_THREAD) != 0 ? prepare_for_thread() : prepare_for_child();
       announce_clone(clone_flags(call));
       return std::nullopt;
     case SYS_dup2:
