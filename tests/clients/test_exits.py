@@ -114,6 +114,18 @@ def test_no_thread_shows_its_processs_end_during_a_cut(world, compiler, callers,
     assert (runner.wait(60), world.observer(f"semctl({id}, GETVAL)")) == (-signal.SIGKILL, 0)
 
 
+def test_a_held_exit_holds_no_other_if_mlockall_came_before_the_first_call(world):
+    id = world.set(0)
+    code = f"import ctypes; c = ctypes.CDLL(None); assert c.mlockall(3) == 0; c.semop({id}, (ctypes.c_short * 3)(0, 1, 0x1000), 1); c.pause()"
+    runner = world.machines.start(VICTIM, ["/usr/bin/python3", "-ISc", code], stderr=subprocess.PIPE)
+    eventually(lambda: world.observer(f"semctl({id}, GETVAL)") == 1)
+    world.machines.drill("cut", VICTIM)
+    os.kill(program_of(runner), signal.SIGKILL)
+    assert WHY_IT_WAITS in os.fsdecode(runner.stderr.readline())
+    world.victim.signal(signal.SIGKILL)
+    assert world.victim.is_seen_to_end(10) and runner.poll() is None
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: bare-exit-holds-others")
 def test_a_held_exit_holds_no_other_after_mlockall(world):
     id, neighbour = world.set(1), world.spawn(VICTIM)
