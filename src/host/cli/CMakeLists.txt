@@ -14,7 +14,7 @@ target_compile_options(keyspan-enter PRIVATE -fstack-protector-strong)
 target_link_options(keyspan-enter PRIVATE LINKER:-z,relro,-z,now)
 
 file(GLOB sources CONFIGURE_DEPENDS spread/*.cpp)
-add_executable(keyspan-spread ${sources} enter/admission.cpp enter/filter.cpp enter/helper.cpp enter/mounts.cpp)
+add_executable(keyspan-spread ${sources} enter/admission.cpp enter/filter.cpp enter/helper.cpp enter/mounts.cpp enter/variables.cpp)
 # It starts twice for each worker, and Abseil alone is 24 shared libraries. So its archives go before those.
 file(GLOB abseil /usr/lib/${CMAKE_LIBRARY_ARCHITECTURE}/libabsl_*.a)
 set(own tracer fuse spread warden os base)

@@ -79,8 +79,6 @@ bool has_cpu_limit() {
 
 }  // namespace
 
-void choose_strict_saves() { setenv((kVariableShield + std::string(kSavesVariable)).c_str(), "strict", 1); }
-
 Helper fork_tracer(Admission& admission) {
   const os::Fd lifeline = std::move(admission.lifeline);
   const os::Fd events = open_in(admission.cgroup, "cgroup.events", O_RDONLY);

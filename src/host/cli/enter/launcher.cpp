@@ -40,11 +40,6 @@ size_t identify(pid_t launcher) {
 
 }  // namespace
 
-std::string_view callers_variable(std::string_view name) {
-  const char* value = getenv((kVariableShield + std::string(name)).c_str());
-  return value != nullptr ? value : "";
-}
-
 pid_t launchers_id() {
   return shim::kFirstOutsideParent + static_cast<pid_t>(identify(getppid()) % shim::kOutsideParents);
 }
