@@ -2,12 +2,14 @@
 
 Known since [exits were first held](../decisions/held-exits.md).
 
-**Cause.** After `mlockall(MCL_FUTURE)`, the kernel read an exit word's page as it was mapped. The exit then waited at the gate.
+**Cause.** `mlockall` reads the page of each exit word, which then holds nobody. The exit waited at the gate.
 
-**Fix.** The page is mapped with no access, unlocked, and only then made readable.
+**Fix.** The agent drops such a page from the kernel's cache 50 ms after a living thread has read it.
 
-**Test.** `test_a_held_exit_holds_no_other_if_mlockall_came_before_the_first_call`.
+**What failed.** Mapping the page so that `MCL_FUTURE` leaves it unread. Python has its word before its first line runs, so that helped too few programs.
 
-**Cost.** Two system calls at each thread's first call.
+**Test.** `test_a_held_exit_holds_no_other_after_mlockall`. The expected failure now uses a thread that drops its robust list.
 
-**Left.** A later `mlockall` still reads the page, and [some processes](../decisions/held-exits.md#what-is-left) have no word.
+**Cost.** One BPF run at each thread's end.
+
+**Left.** [Some processes](../decisions/held-exits.md#what-is-left) have no word.

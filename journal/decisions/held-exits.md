@@ -78,8 +78,8 @@ A child with a segment asks for a slot as it starts, to get its word. So does a 
 ## What is left
 - **own-pin-holds-exit.** A process that ends with a lasting pin of its own needs root, as [above](#a-pin-of-its-own). The tests pin with a pipe, and no real device was tried.
 - **bare-exit-holds-others.** A process with no word waits at the gate. That is a static one that has made no call since its `exec`, any that has made none since a fork other than glibc's `fork`, one whose calling threads have all ended,
-  and one that has called `mlockall` since it got its word, has its own seccomp filter, or has a robust list that is not glibc's.
-  `mlockall` reads the word's page early. Failing that read should have left the page unread, since `mlockall` ignores errors. We built that, and `mlockall` never returned, probably because the kernel retries the fault.
+  and one that has just called `mlockall`, has its own seccomp filter, or has a robust list that is not glibc's.
+  `mlockall` reads the word's page early. Failing that read should have left the page unread, since `mlockall` ignores errors. We built that, and `mlockall` never returned, probably because the kernel retries the fault. The agent now [drops the page](../bugs/bare-exit-holds-others.md) afterwards.
 - In the probes, Linux 6.12 and earlier dropped the record of a last thread that was killed just as it began to exit by itself. If no other thread has a word, that end is not held, and the agent hears of it from the pidfd.
 - An `exec` from a thread with no word is not held. The home's [recount](three-hops.md#mappings) covers it, but for `shm_lpid`.
 - Some [threads](../bugs/threaded-end-shows-early.md) and [children that share memory](../bugs/clone-vm-exit-unsaved.md) still show an end early.

@@ -18,7 +18,8 @@ from test_ends import HOLD, VICTIM, WHY_IT_WAITS, Puppet, World, world  # noqa: 
 CLIENTS = BIN.parent / "tests/clients"
 SET = "libc.semget({key}, 1, 0o1600)"
 PAGES = 200
-CLONE_VM, CLONE_NEWPID = 0x100, 0x20000000
+CLONE_VM, CLONE_VFORK, CLONE_NEWPID = 0x100, 0x4000, 0x20000000
+SYS_SET_ROBUST_LIST = 273
 HABITS = {
     "closes descriptors": "os.closerange(link.fileno() + 2, 1 << 20)",
     "has threads": "[in_thread(lambda: (semctl(0, GETVAL), time.sleep(600))) for _ in range(4)]",
@@ -98,10 +99,11 @@ def test_a_threaded_exit_holds_no_other_whichever_thread_is_last(world):
 
 
 @pytest.mark.parametrize("callers", [1, 2, 3])
-@pytest.mark.parametrize("compiler", ["gcc", "gcc -static", "musl-gcc", "musl-gcc -static"])
+@pytest.mark.parametrize("compiler", ["", "gcc -static", "musl-gcc", "musl-gcc -static"])
 def test_no_thread_shows_its_processs_end_during_a_cut(world, compiler, callers, tmp_path):
-    id, program = world.set(0, 0), tmp_path / "delegator"
-    subprocess.run([*compiler.split(), Path(__file__).with_name("delegator.c"), "-o", program], check=True)
+    id, program = world.set(0, 0), (tmp_path if compiler else CLIENTS) / "delegator"
+    if compiler:
+        subprocess.run([*compiler.split(), Path(__file__).with_name("delegator.c"), "-o", program], check=True)
     runner = world.machines.start(VICTIM, [program, id, callers], stdout=subprocess.PIPE)
     eventually(lambda: world.observer(f"semctl({id}, GETVAL), semctl({id}, GETVAL, 1)") == (1, callers == 3))
     pid = program_of(runner)
@@ -114,27 +116,41 @@ def test_no_thread_shows_its_processs_end_during_a_cut(world, compiler, callers,
     assert (runner.wait(60), world.observer(f"semctl({id}, GETVAL)")) == (-signal.SIGKILL, 0)
 
 
-def test_a_held_exit_holds_no_other_if_mlockall_came_before_the_first_call(world):
-    id = world.set(0)
-    code = f"import ctypes; c = ctypes.CDLL(None); assert c.mlockall(3) == 0; c.semop({id}, (ctypes.c_short * 3)(0, 1, 0x1000), 1); c.pause()"
-    runner = world.machines.start(VICTIM, ["/usr/bin/python3", "-ISc", code], stderr=subprocess.PIPE)
-    eventually(lambda: world.observer(f"semctl({id}, GETVAL)") == 1)
-    world.machines.drill("cut", VICTIM)
-    os.kill(program_of(runner), signal.SIGKILL)
-    assert WHY_IT_WAITS in os.fsdecode(runner.stderr.readline())
-    world.victim.signal(signal.SIGKILL)
-    assert world.victim.is_seen_to_end(10) and runner.poll() is None
+def test_a_held_exit_holds_no_other_after_mlockall(world):
+    assert world.victim(f"semop({world.set(1)}, {HOLD}), libc.mlockall(3)") == (0, 0)
+    smaps = Path(f"/proc/{world.victim.host_pid}/smaps")
+    eventually(lambda: smaps.read_text().split("keyspan-exit")[1].split("Rss:")[1].split()[0] == "0")
+    assert_holds_no_other(world, 20)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: bare-exit-holds-others")
-def test_a_held_exit_holds_no_other_after_mlockall(world):
-    id, neighbour = world.set(1), world.spawn(VICTIM)
-    assert world.victim(f"semop({id}, {HOLD}), libc.mlockall(1)") == (0, 0)
+def test_a_held_exit_holds_no_other_after_its_robust_list_is_dropped(world):
+    assert world.victim(f"semop({world.set(1)}, {HOLD}), libc.syscall({SYS_SET_ROBUST_LIST}, None, 24)") == (0, 0)
+    assert_holds_no_other(world, 1)
+
+
+def assert_holds_no_other(world, patience):
+    neighbour = world.spawn(VICTIM)
     world.machines.drill("cut", VICTIM)
     world.victim.kill_unseen()
     eventually(lambda: WHY_IT_WAITS in world.victim.errors.read_text())
     neighbour.signal(signal.SIGKILL)
-    assert neighbour.is_seen_to_end(1)
+    assert neighbour.is_seen_to_end(patience)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: robust-mutex-shows-end")
+def test_a_robust_mutex_shows_no_end_during_a_cut(world, tmp_path):
+    file, victim, owner_died = tmp_path / "mutex", world.victim, 1 << 30
+    file.write_bytes(bytes(4096))
+    assert victim(f"semop({world.set(1)}, {HOLD})") == 0
+    victim(f"ballast.append(__import__('mmap').mmap(os.open('{file}', os.O_RDWR), 0))")
+    mutex, kind = (f"ctypes.byref(ctypes.c_char.from_buffer(ballast[0], {at}))" for at in (0, 64))
+    for call in [f"attr_setpshared({kind}, 1)", f"attr_setrobust({kind}, 1)", f"_init({mutex}, {kind})", f"_lock({mutex})"]:
+        assert victim(f"libc.pthread_mutex{call}") == 0
+    world.machines.drill("cut", VICTIM)
+    victim.kill_unseen()
+    eventually(lambda: WHY_IT_WAITS in victim.errors.read_text())
+    assert struct.unpack_from("I", file.read_bytes())[0] & owner_died == 0
 
 
 def test_a_static_child_that_has_made_no_call_holds_no_other_exit(world, tmp_path):
@@ -335,6 +351,18 @@ def test_a_child_that_shares_its_parents_memory_is_not_reaped_before_a_save(worl
         is_early = world.victim.is_seen_to_end(0.5)
         pipe.read(1)
     assert (world.victim.result(), is_early) == (0, False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: sharer-ends-early")
+def test_vfork_does_not_return_before_a_save(world):
+    pinner = Pinner(world)
+    stack = "ctypes.c_long(ctypes.addressof(ballast[0]) + 65536)"
+    world.victim("ballast.append(ctypes.create_string_buffer(65536))")
+    with pinner.pipe.open("rb", buffering=0) as pipe:
+        world.victim.begin(f"libc.clone(libc.abs, {stack}, {CLONE_VM | CLONE_VFORK | signal.SIGCHLD}, None)")
+        is_early = world.victim.is_seen_to_end(30)
+        pipe.read(1)
+    assert not is_early
 
 
 @pytest.mark.parametrize("saves", ["strict", "lazy"])

@@ -85,6 +85,17 @@ os::Fd Mount::open(const std::string& name, int flags) {
   return file;
 }
 
+bool Mount::drop_page(const File& file, uint64_t offset) {
+  const fuse_notify_inval_inode_out page{
+      .ino = kFirstFile + (std::ranges::find(files_, &file) - files_.begin()),
+      .off = static_cast<int64_t>(offset),
+      .len = kBlockSize};
+  const auto drop = [copy = std::make_shared<os::Fd>(fcntl(device(), F_DUPFD_CLOEXEC, 0)), page] {
+    return fuse::send(copy->get(), 0, -FUSE_NOTIFY_INVAL_INODE, std::as_bytes(std::span(&page, 1)));
+  };
+  return dropper_(drop).has_value();
+}
+
 void Mount::take(const fuse_in_header& header, std::span<const std::byte> body) {
   const RequestId request = header.unique;
   switch (header.opcode) {

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/slice.h"
+#include "os/bounded_call.h"
 #include "os/event_loop.h"
 
 namespace keyspan::fuse {
@@ -91,6 +92,10 @@ class Mount {
   // Opens a file by that means.
   os::Fd open(const std::string& name, int flags);
 
+  // Makes a page of the file unread again, in every mapping. That would wait for a read of it that has no
+  // answer yet, so another thread does it. False if that is taking long.
+  bool drop_page(const File& file, uint64_t offset);
+
   void answer_ioctl(RequestId request, int32_t result, std::span<const std::byte> data = {});
   void answer_read(RequestId request, std::span<const std::byte> data) { send(request, 0, data); }
   void answer_write(RequestId request, uint32_t size);
@@ -120,6 +125,7 @@ class Mount {
   os::Fd root_;
   os::Fd device_;
   os::EventLoop::Watch watch_;
+  os::BoundedCaller dropper_;
   std::vector<File*> files_;  // by node id, from the first after the root's; null once destroyed
 };
 

@@ -7,6 +7,7 @@
 #include <array>
 
 #include "abi/undo_marks.h"
+#include "programs/stamp.h"
 
 namespace keyspan::programs {
 namespace {
@@ -17,6 +18,10 @@ constexpr uint32_t kPageSize = 4096;
 // Nothing tells of other threads' ends. Most take microseconds, but one in a call can take as long as a cut.
 constexpr Duration kShortestWait = 100us;
 constexpr Duration kLongestWait = 100ms;
+
+// A reader that has not yet mapped its page when that is dropped reads it again.
+constexpr Duration kRenewalDelay = 50ms;
+constexpr size_t kMostSpent = 1 << 16;
 
 }  // namespace
 
@@ -32,7 +37,7 @@ ExitWords::ExitWords(os::EventLoop& loop, Lives& lives, const std::filesystem::p
   std::filesystem::permissions(marks_, std::filesystem::perms{0711});
 }
 
-void ExitWords::on_read(fuse::Request request, uint64_t, uint32_t size) {
+void ExitWords::on_read(fuse::Request request, uint64_t offset, uint32_t size) {
   if (size != kPageSize) return fail(request.id, EINVAL);
   const std::optional<proc::Status> status = proc::status(request.thread);
   const Process* process = status ? lives_.find_by_pid(status->pid) : nullptr;
@@ -45,7 +50,7 @@ void ExitWords::on_read(fuse::Request request, uint64_t, uint32_t size) {
     held->second.requests.push_back(request);
     return look_again(held->second.since, loop_.turn_time());
   }
-  held_[pid] = {{request}, process->host_pid, loop_.turn_time()};
+  held_[pid] = {{request}, process->host_pid, loop_.turn_time(), offset};
   if (at_gate_ && at_gate_->pid == pid) look_at_gate(loop_.turn_time());
   look_at(pid, loop_.turn_time());
 }
@@ -71,7 +76,11 @@ void ExitWords::look_again(Time since, Time now) {
 void ExitWords::look_at(int32_t pid, Time now) {
   Held& held = held_.at(pid);
   const proc::Departure departure = proc::departure_of(held.host_pid, held.requests.back().thread);
-  if (departure == proc::Departure::None) return release(pid);
+  if (departure == proc::Departure::None) {
+    if (spent_.size() < kMostSpent && CredentialStamp(held.requests.front().thread).holds())
+      spent_.push_back({held.offset, now + kRenewalDelay});
+    return release(pid);
+  }
   std::vector<pid_t> threads(held.requests.size());
   std::ranges::transform(held.requests, threads.begin(), &fuse::Request::thread);
   if (departure == proc::Departure::Unclear ||
@@ -85,7 +94,15 @@ void ExitWords::look_at(int32_t pid, Time now) {
   lives_.hold_departure(pid, departure, threads.size(), [this, pid] { release(pid); });
 }
 
+// One in each turn of the loop.
+void ExitWords::renew_spent(Time now) {
+  if (spent_.empty() || now < spent_.front().due) return;
+  if (drop_page(*this, spent_.front().offset)) return spent_.pop_front();
+  spent_.front().due = now + kRenewalDelay;
+}
+
 void ExitWords::poll(Time now) {
+  renew_spent(now);
   if (now < next_look_) return;
   next_look_ = kNever;
   std::vector<int32_t> unclear;

@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <deque>
+
 #include "fuse/mount.h"
 #include "programs/lives.h"
 
@@ -25,7 +27,7 @@ class ExitWords final : fuse::Mount, fuse::File {
   void on_gate(int32_t pid, std::function<void()> let_go);
 
   void poll(Time now);
-  Time next_look() const { return next_look_; }
+  Time next_look() const { return std::min(next_look_, spent_.empty() ? kNever : spent_.front().due); }
 
   // Holds nobody from now on.
   void let_go();
@@ -36,6 +38,7 @@ class ExitWords final : fuse::Mount, fuse::File {
     std::vector<fuse::Request> requests;  // several only if the process is ending
     pid_t host_pid = 0;
     Time since;
+    uint64_t offset = 0;     // of the first request
     bool has_begun = false;  // until then it waits for its process's other threads
   };
 
@@ -45,10 +48,17 @@ class ExitWords final : fuse::Mount, fuse::File {
     std::function<void()> let_go;
   };
 
+  // A word that a living thread has read, as mlockall does. It holds nobody until its page is dropped.
+  struct Spent {
+    uint64_t offset = 0;
+    Time due;
+  };
+
   void on_read(fuse::Request request, uint64_t offset, uint32_t size) override;
   void look_at(int32_t pid, Time now);
   void look_at_gate(Time now);
   void look_again(Time since, Time now);
+  void renew_spent(Time now);
   void release(int32_t pid);
   void answer(fuse::Request request);
 
@@ -58,6 +68,7 @@ class ExitWords final : fuse::Mount, fuse::File {
   const std::filesystem::path marks_;  // see abi/undo_marks.h
   absl::btree_map<int32_t, Held> held_;
   std::optional<AtGate> at_gate_;  // it waits for its process's other threads
+  std::deque<Spent> spent_;
   Time next_look_ = kNever;
   bool has_let_go_ = false;
 };

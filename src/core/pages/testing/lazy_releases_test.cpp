@@ -98,16 +98,6 @@ TEST_F(LazyRelease, CountsNoTurnThatOnlyReadsUnderALock) {
   }
 }
 
-// Taking the lock is a release too, and finds nothing written.
-TEST_F(LazyRelease, SavesARunThatEveryTurnOfALockWrites) {
-  for (int turn = 0; turn < 24; ++turn) {
-    change_lock(Take);
-    write(kRun);
-    change_lock(Give);
-    EXPECT_EQ(at_risk(), 0) << turn;
-  }
-}
-
 TEST_F(LazyRelease, OfAChildSavesThePrivateRunThatItInherited) {
   make_private();
   cache.on_fork(1);

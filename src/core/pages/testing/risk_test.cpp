@@ -274,14 +274,14 @@ TEST_F(WithoutStrictSaves, ABufferThatAnotherNodeReadsIsSavedHoweverSlowlyItIsFi
   }
 }
 
-TEST_F(WithoutStrictSaves, ALocksPagesArePrivateFromTheThirdUnlockAfterAnotherNodesWrite) {
+TEST_F(WithoutStrictSaves, ALocksPagesAreSavedAtEveryUnlock) {
   using enum SyncCall::Move;
   for (int spell = 0; spell < 3; ++spell) {
     for (int turn = 1; turn <= 8; ++turn) {
       semop(1, Take);
       write(0, 24);
       semop(1, Give);
-      EXPECT_EQ(at_risk(0, 24) > 0, turn >= 3) << "turn " << turn << " of spell " << spell;
+      EXPECT_EQ(at_risk(0, 24), 0) << "turn " << turn << " of spell " << spell;
       cluster.run_for(20ms);
     }
     for (PageIndex page = 0; page < 24; ++page) cluster.store(1, segment, page, ++writes);

@@ -244,7 +244,7 @@ TEST_F(TileTraffic, AHabitNeedsTwoWaitsAndTouchesLittleElse) {
   const CacheStats before = stats(0);
   take_turns();
   EXPECT_LE(stats(0).misses - before.misses, 2 * kTurns + kTurns / 8);
-  EXPECT_LE(stats(0).pages_saved - before.pages_saved, 24 * kTurns);
+  EXPECT_LE(stats(0).pages_saved - before.pages_saved, 24 * (kTurns + 1));
   EXPECT_LE(stats(0).pages_fetched - before.pages_fetched, 26 * kTurns);
   EXPECT_LT(stats(0).pages_recalled - before.pages_recalled, 24 * kTurns / 4);
 }

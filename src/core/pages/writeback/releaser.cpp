@@ -1,5 +1,7 @@
 #include "pages/writeback/releaser.h"
 
+#include <set>
+
 #include "base/planted_bug.h"
 #include "base/probe.h"
 
@@ -99,7 +101,7 @@ void Releaser::flush_caller(const SyncCall& call, Outbox::Marks& awaited) {
   withdraw_asked(call.thread);
   give_back_unused(requests_.take_writes_asked(call.thread), awaited);
   const auto host = process_of_.find(call.thread);
-  for (const uint32_t id : {call.process, host == process_of_.end() ? call.process : host->second}) {
+  for (const uint32_t id : std::set{call.process, host == process_of_.end() ? call.process : host->second}) {
     const auto process = processes_.find(id);
     if (process == processes_.end()) continue;
     release_writes(process->second);

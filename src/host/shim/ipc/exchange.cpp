@@ -69,7 +69,7 @@ void Exchange::note_due_handler(SignalSet own_mask) {
 }
 
 bool Exchange::read(uintptr_t address, void* to, size_t size) {
-  if (!touches_segment(address, size)) return OwnMemory().read(address, to, size);
+  if (!lacks_listing() && !touches_segment(address, size)) return OwnMemory().read(address, to, size);
   const SignalsBlocked blocked{SignalsBlocked::OnlyHandled()};
   const bool is_read = OwnMemory().read(address, to, size);
   note_due_handler(blocked.before());

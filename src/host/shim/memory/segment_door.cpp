@@ -17,9 +17,11 @@ constexpr int kDontNeedLocked = 24;  // MADV_DONTNEED that works after mlockall
 volatile Listing door[kBells + pager::kListingPages];
 
 constinit std::atomic<bool> guarded = false;
+constinit std::atomic<bool> was_read = false;  // the listing, since it was last discarded
 
 void discard(uint64_t first) {
   raw(SYS_madvise, &door[first], pager::kDoorSize - first * sizeof(Listing), kDontNeedLocked);
+  was_read = false;
 }
 
 // Reads one version of the listing. Another thread may have any page of it filled anew at any moment.
@@ -65,6 +67,8 @@ void forget_listing() {
   if (guarded) discard(kBells);
 }
 
+bool lacks_listing() { return guarded && !was_read; }
+
 std::span<const std::byte> unused_view() {
   const volatile Listing& page = door[kBells];
   for (;;) {
@@ -77,6 +81,7 @@ std::span<const std::byte> unused_view() {
 std::optional<Piece> first_piece(uintptr_t start, uint64_t length) {
   if (!guarded || length == 0) return std::nullopt;
   for (;; forget_listing()) {
+    if (!was_read) was_read = true;
     Snapshot listing;
     if (listing.size() > pager::kMaxPieces)
       die("munmap has cut this process's attachments into too many pieces");

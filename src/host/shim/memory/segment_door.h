@@ -29,6 +29,9 @@ void ring(pager::Bell bell);
 // For after a change to the attachments, and before acting on one that a raw system call could have changed.
 void forget_listing();
 
+// Whether the next look at the attachments will wait for the pager.
+bool lacks_listing();
+
 // The first piece of an attachment that overlaps a range. Usually no more than a few loads.
 std::optional<Piece> first_piece(uintptr_t start, uint64_t length);
 

@@ -59,11 +59,8 @@ bool ExitWord::map(int file) {
   const long start = map_own(2 * kPage, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS);
   if (failed(start)) return false;
   pages_ = start;
-  // After mlockall(MCL_FUTURE), a page that was readable while it was locked would be read at once.
-  if (failed(raw(SYS_mmap, start, kPage, PROT_NONE, MAP_PRIVATE | MAP_FIXED, file, unused_offset())))
+  if (failed(raw(SYS_mmap, start, kPage, PROT_READ, MAP_PRIVATE | MAP_FIXED, file, unused_offset())))
     return false;
-  marked(SYS_munlock, start, kPage);
-  if (marked(SYS_mprotect, start, kPage, PROT_READ) != 0) return false;
   raw(SYS_madvise, start, kPage, MADV_RANDOM);  // a wait for read-ahead would not hold a killed thread
   raw(SYS_madvise, start, kPage, MADV_DONTDUMP);
   return true;
