@@ -8,4 +8,6 @@ Found by the model tester `clients`. A `semop` had its `sembuf` in a segment, on
 
 **Test.** `test_while_an_arguments_page_is_fetched`.
 
-**Cost.** A few system calls for each argument that lies in a segment.
+**Cost.** About 30 µs for each argument that lies in a segment, and a trip to the pager at the first call after an attach, detach or fork.
+
+**Left.** A dynamic program with threads, as an expected failure of the same test. The first fix blocked its signals too, and the model tester `memory` saw 9 alarms of 500 go to an idle thread.

@@ -12,4 +12,4 @@ Known since [exits were first held](../decisions/held-exits.md).
 
 **Cost.** One BPF run at each thread's end.
 
-**Left.** [Some processes](../decisions/held-exits.md#what-is-left) have no word.
+**Left.** An exit within those 50 ms still waits at the gate. [Some processes](../decisions/held-exits.md#what-is-left) have no word.

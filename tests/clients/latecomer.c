@@ -1,8 +1,10 @@
 // latecomer WAY KEY: once its input ends, makes a call that must sleep, and ends with its errno. With "ops"
-// or "limit", that argument is in a segment, which "fill" has prepared.
+// or "limit", that argument is in a segment, which "fill" has prepared. "threads" is "ops" beside an idle
+// thread.
 
 #include <errno.h>
 #include <poll.h>
+#include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -19,6 +21,11 @@ static struct Arguments {
 
 static void on_signal(int number) { (void)number; }
 
+static void* idle(void* unused) {
+  while (pause() < 0) continue;
+  return unused;
+}
+
 int main(int count, char** words) {
   if (count != 3) return 2;
   const char* way = words[1];
@@ -28,6 +35,11 @@ int main(int count, char** words) {
     return 0;
   }
   const int set = semget(IPC_PRIVATE, 1, 0600);
+  if (strcmp(way, "threads") == 0) {
+    pthread_create(&(pthread_t){0}, NULL, idle, NULL);
+    way = "ops";
+  }
+  semop(set, &(struct sembuf){0, 0, 0}, 1);  // the first call after an attach has a wait of its own
   signal(SIGUSR1, on_signal);
   puts("ready");
   fflush(stdout);

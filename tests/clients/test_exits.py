@@ -120,7 +120,7 @@ def test_a_held_exit_holds_no_other_after_mlockall(world):
     assert world.victim(f"semop({world.set(1)}, {HOLD}), libc.mlockall(3)") == (0, 0)
     smaps = Path(f"/proc/{world.victim.host_pid}/smaps")
     eventually(lambda: smaps.read_text().split("keyspan-exit")[1].split("Rss:")[1].split()[0] == "0")
-    assert_holds_no_other(world, 20)
+    assert_holds_no_other(world, 10)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: bare-exit-holds-others")

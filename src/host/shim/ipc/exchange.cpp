@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "shim/memory/segment_door.h"
+#include "shim/process/process.h"
 #include "shim/runtime/agent.h"
 #include "shim/runtime/own_memory.h"
 #include "shim/signals/due_signals.h"
@@ -68,9 +69,14 @@ void Exchange::note_due_handler(SignalSet own_mask) {
   handled_ |= intent_.began != 0 && is_handler_due(program_mask | kForProcessorTime);
 }
 
+// Among threads, a blocked signal would go to another, so there only the rare wait for the listing is
+// covered.
 bool Exchange::read(uintptr_t address, void* to, size_t size) {
-  if (!lacks_listing() && !touches_segment(address, size)) return OwnMemory().read(address, to, size);
+  const bool blocks =
+      visit_ == nullptr && (lacks_listing() || (touches_segment(address, size) && is_single_threaded()));
+  if (!blocks) return OwnMemory().read(address, to, size);
   const SignalsBlocked blocked{SignalsBlocked::OnlyHandled()};
+  has_segments();  // fetches the listing
   const bool is_read = OwnMemory().read(address, to, size);
   note_due_handler(blocked.before());
   return is_read;
