@@ -10,4 +10,6 @@ Found by the model tester `pages`. A child of `vfork` or `CLONE_VM` filled 64 pa
 
 **Cost.** One BPF run and a read of `/proc` for each generation, at the exit of a process that has not called `exec`.
 
-**Left.** The memory's owner may be no forebear, after `CLONE_PARENT` or the parent's end. And the kernel resumes the parent of `vfork` before the gate. That parent's own releases and its `wait` do cover the pages.
+**A bug from the fix.** The model tester `memory` found that a helper which was forked before the attach waited too, and so held its node's exits during a cut. A child of glibc's `fork` is now known by its `CLONE_CHILD_SETTID`, and does not wait (`test_a_child_from_before_an_attach_does_not_wait_for_its_parents_save`). One of musl's `fork` still does.
+
+**Left.** A child with both `CLONE_VM` and that flag is taken for a copy. The memory's owner may be no forebear, after `CLONE_PARENT` or the parent's end. And the kernel resumes the parent of `vfork` before the gate. That parent's own releases and its `wait` do cover the pages.

@@ -8,4 +8,4 @@ Found by the model tester `pages`. A worker wrote 256 KB three times, with 100 r
 
 **Test.** `LazyRelease.ThatFindsARunUnwrittenStartsItsCountAgain` and `CountsAgainOnceAPrivateRunHasBeenSaved`.
 
-**Cost.** A lazy job that releases several times between two rewrites of its pages has no private runs, and saves them at every step. That was not timed.
+**Cost.** A lazy job that releases several times between two rewrites of its pages has no private runs, and saves them at every step. In the simulator, 40 sweeps of 256 pages in bands now save 10,300 pages, where they saved under 2,560. That scenario now checks that a crash just after a release loses nothing.

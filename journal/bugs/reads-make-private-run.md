@@ -9,4 +9,4 @@ Found [by a fault test](private-run-under-a-lock.md), whose audit was then eased
 **Test.** `LazyRelease.CountsNoStepThatChangedNothing` and `CountsNoTurnThatOnlyReadsUnderALock`.
 The fault test's audit is as it was before `count_turn`, and excuses no page that was unlocked. Taking a lock now [breaks the row](lazy-run-not-in-a-row.md), as `ALocksPagesAreSavedAtEveryUnlock` shows.
 
-**Cost.** A checksum for each page of a lazy segment that a release saves, 8 bytes to keep it, and more saves before a run is private. None was timed.
+**Cost.** A checksum for each page of a lazy segment that a release saves, 8 bytes to keep it, and more saves before a run is private: 1,764 for 300 pages in the simulator, from about 1,160. None was timed.

@@ -353,6 +353,16 @@ def test_a_child_that_shares_its_parents_memory_is_not_reaped_before_a_save(worl
     assert (world.victim.result(), is_early) == (0, False)
 
 
+def test_a_child_from_before_an_attach_does_not_wait_for_its_parents_save(world):
+    child = world.victim("os.fork() or os._exit(libc.pause())")
+    pinner = Pinner(world)
+    with pinner.pipe.open("rb", buffering=0) as pipe:
+        world.victim.begin(f"libc.kill({child}, 9) or os.waitpid({child}, 0)[1]")
+        has_ended = world.victim.is_seen_to_end(30)
+        pipe.read(1)
+    assert (world.victim.result(), has_ended) == (signal.SIGKILL, True)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: sharer-ends-early")
 def test_vfork_does_not_return_before_a_save(world):
     pinner = Pinner(world)

@@ -81,6 +81,7 @@ struct task_struct {
   unsigned long jobctl;
   __u64 start_time;
   __u64 self_exec_id;
+  int* set_child_tid;
   struct task_struct* group_leader;
   struct task_struct* real_parent;
   struct pid* thread_pid;
@@ -192,9 +193,11 @@ SEC("raw_tp/none") int find_last_child(void* unused) {
   return 0;
 }
 
+// glibc's fork asks for CLONE_CHILD_SETTID, and vfork does not. Nothing else tells once the memory has gone.
 SEC("raw_tp/none") int find_forker(void* unused) {
   const struct task_struct* task = find_thread(call.thread);
-  const int is_copy = (BPF_CORE_READ(task, flags) & kNeverExecuted) != 0;
-  call.outer = is_copy ? id_of(BPF_CORE_READ(task, real_parent, group_leader)) : 0;
+  const int may_share =
+      (BPF_CORE_READ(task, flags) & kNeverExecuted) != 0 && BPF_CORE_READ(task, set_child_tid) == NULL;
+  call.outer = may_share ? id_of(BPF_CORE_READ(task, real_parent, group_leader)) : 0;
   return 0;
 }
