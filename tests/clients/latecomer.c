@@ -39,7 +39,8 @@ int main(int count, char** words) {
     pthread_create(&(pthread_t){0}, NULL, idle, NULL);
     way = "ops";
   }
-  semop(set, &(struct sembuf){0, 0, 0}, 1);  // the first call after an attach has a wait of its own
+  // The first call after an attach has a wait of its own, which "limit" meets.
+  if (strcmp(way, "ops") == 0) semop(set, &(struct sembuf){0, 0, 0}, 1);
   signal(SIGUSR1, on_signal);
   puts("ready");
   fflush(stdout);
