@@ -721,3 +721,25 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [The exit of 900 readers got their node expelled](bugs/readers-exit-expels.md)
 - [A freeze killed a node with thousands of sleeping calls](bugs/sleepers-outlast-thaw.md)
 - [One program's slow page stalled the agent](bugs/stalled-library-expels-node.md)
+- [An alarm was lost while a call fetched its argument](bugs/alarm-lost-in-page-wait.md)
+- [After `mlockall`, a held exit held its node's others](bugs/bare-exit-holds-others.md)
+- [A static program's alarm was lost while its tracer was busy](bugs/busy-tracer-loses-alarm.md)
+- [A child that shared its parent's memory was reaped before its pages were saved](bugs/clone-vm-exit-unsaved.md)
+- [A server with many short threads got ENOMEM](bugs/ended-threads-give-enomem.md)
+- [A child's result in an inherited private run was lost](bugs/lazy-child-exit-unsaved.md)
+- [`shmdt` of a lazy segment showed before its pages were saved](bugs/lazy-detach-before-save.md)
+- [Taking a lock forgot a write to a lazy segment](bugs/lazy-lock-forgets-write.md)
+- [Three writes, far apart, made a private run](bugs/lazy-run-not-in-a-row.md)
+- [`let-go` refused a process that was killed in a release](bugs/let-go-refuses-releaser.md)
+- [A child in its own pid namespace detached before its pages were saved](bugs/nested-child-detaches-unsaved.md)
+- [Turns that only read counted towards a private run](bugs/reads-make-private-run.md)
+- [A robust mutex shows its owner's end early](bugs/robust-mutex-shows-end.md)
+- [Root without `CAP_KILL` could signal anyone on another node](bugs/root-signals-without-cap-kill.md)
+- [A worker that a threaded launcher started was killed in its call](bugs/second-exec-kills-worker.md)
+- [A spread worker lost its job's strict saves](bugs/spread-loses-strict.md)
+- [A spread worker stayed silent though it had written to its pipe](bugs/spread-write-stays-silent.md)
+- [A job's `--saves strict` was dropped in silence](bugs/static-daemon-loses-strict.md)
+- [`getpriority` took another node's process for dead](bugs/static-watchdog-finds-dead.md)
+- [A stop lost a page that a hung read had pinned](bugs/stop-loses-pinned-page.md)
+- [A threaded process showed its end before its saves and undo](bugs/threaded-end-shows-early.md)
+- [A store into a silent process was left out of its writer's release](bugs/write-through-silent.md)
