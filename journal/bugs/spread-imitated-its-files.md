@@ -22,11 +22,12 @@
 **The first version broke four things,** which were mended before it landed. A shared `mmap` of a worker's own file failed. `splice`, `sendfile` and `tee` gave EINVAL. A write of over 512 KB to a reopened `/dev/stdout` was split; it is now made whole at its first piece.
 And on Linux 6.8 a signal that races the answer to a held call restarts it, which would repeat a write or lose a read. The runner now first offers the thread a descriptor that it cannot take, which puts it in the kernel's killable sleep. That costs one more wake-up for each call. It rests on the kernel's source as remembered, and was not run on 6.8.
 
-**A model tester then found four more,** which came from forwarding a worker's own files. Their tests are in `spread.files`.
+**A model tester then found five more,** which came from forwarding a worker's own files. Their tests are in `spread.files`.
 `xz -d >>out` lost its runs of zeros, since clearing `O_APPEND` did not reach the real file, and `FIONREAD` never fell; both calls are now forwarded.
 `cat * >all` filled the disk and `sort -m -o m - <m` destroyed its input, since `fstat` gave another identity; the shim now gives the real one.
+A worker's later `ulimit -f` had no effect; each write now carries its caller's limit, at the cost of a look in /proc.
 `io_submit` read the wrong bytes. It is now refused, which is loud, but not Linux's answer. `copy_file_range` is refused too, and its callers fall back.
 
 **Not taken.** FUSE passthrough would give true shared mappings, but needs Linux 6.9, and would mix two NFS clients' caches in one process.
 
-**Open.** A mount's source is evidence, and no proof, that two folders are one.
+**Open.** A mount's source is evidence, and no proof, that two folders are one. The case on real NFS could not be run on the final code, since its emulator did not start; two FUSE clients of one store stand in for it.

@@ -109,15 +109,17 @@ def test_two_nodes_have_their_own_mounts(folder, sources, other_store, place):
           mounted(share, folder / "store", sources[0]), SpreadCluster(nodes=3) as cluster):
         run_checked(["nsenter", "--mount", f"--target={other}", BIN / "keyspan", "drill", "restart", 1, "--dir", cluster.directory])
         eventually(lambda: cluster.job(master("wait(start(''))"), nodes="node1", check=False).returncode == 0 and places(folder) == ["away"])
-        cluster.job(master("""
+        job = """
             def run(code, mode):
                 def prepare(): os.chdir("share"); os.dup2(os.open("log", mode), 9); os.execv("../worker", words(code))
                 wait(start("", prepare))
             log = os.open("share/log", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
-            for mode in (os.O_WRONLY | os.O_APPEND, os.O_RDWR | os.O_APPEND, os.O_RDWR):
+            for mode in (os.O_WRONLY | os.O_APPEND, os.O_RDWR | os.O_APPEND, os.O_RDWR)[:{}]:
                 run("os.lseek(9, 0, 2); os.write(9, b'worker ')", mode); os.write(log, b"master ")
-        """), "--loose-files", nodes="node1")
-    assert ((folder / "store/log").read_text(), places(folder)) == ("worker master " * 3, [place] * 3)
+        """
+        cluster.job(master(job.format(1)), nodes="node1")
+        cluster.job(master(job.format(3)), "--loose-files", nodes="node1")
+    assert ((folder / "store/log").read_text(), places(folder)) == ("worker master " * 4, [place] * 4)
 
 
 def test_a_forwarded_file_has_the_real_ones_identity(cluster, folder):
@@ -166,3 +168,26 @@ def test_asynchronous_input_is_right_or_refused(cluster, folder):
         ''', lambda: os.dup2(os.open("data", 0), 0)))
     """))
     assert done.stdout in ("b'56'\n", "22\n") and places(folder) == ["away"]
+
+
+def test_a_worker_changes_its_limit_on_file_sizes(cluster, folder):
+    agree(cluster, folder, """
+        wait(start('''
+        import resource
+        for limit in (3, 8, -1):
+            resource.setrlimit(resource.RLIMIT_FSIZE, (limit, -1))
+            say(os.write(9, bytes(10)), libc.ftruncate(9, 99))
+        ''', lambda: os.dup2(os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC), 9)))
+    """)
+
+
+def test_a_loose_file_is_read_and_written_at_one_offset(cluster, folder):
+    agree(cluster, folder, """
+        with open("data", "w") as file: file.write("0123456789")
+        def prepare():
+            os.dup2(os.open("data", os.O_RDWR), 20); os.dup2(20, 21); os.lseek(20, 4, 0)
+        os.dup2(os.open("data", os.O_WRONLY | os.O_APPEND), 22)
+        wait(start("say(os.read(20, 2), os.read(21, 1)); os.write(20, b'x'); os.write(22, b'end')", prepare))
+        os.write(22, b"!")
+        say(open("data").read())
+    """, "--loose-files")

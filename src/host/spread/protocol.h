@@ -212,8 +212,10 @@ struct FileCall {
   uint64_t size = 0;   // in a Collect or Write, of the pieces that have been collected for it
   int32_t flags = 0;   // the file's, a seek's origin, or a mode
   std::string bytes;
+  uint64_t size_limit = 0;  // the caller's RLIMIT_FSIZE, if the file may grow
 
-  KS_FIELDS(number, verb, descriptor, offset, size, flags, bytes)
+  bool may_grow() const { return verb == Verb::Write || verb == Verb::Truncate || verb == Verb::Allocate; }
+  KS_FIELDS(number, verb, descriptor, offset, size, flags, bytes, size_limit)
 };
 
 // The same for a lock. An Interrupt has the number of the call whose wait it ends, and no answer of its own.

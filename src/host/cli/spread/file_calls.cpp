@@ -7,9 +7,8 @@
 
 namespace keyspan::spread {
 
-void signal_if_too_large(const Launch& launch, pid_t thread, int64_t result) {
-  if (result == -EFBIG && launch.rights.limits[RLIMIT_FSIZE].first != RLIM_INFINITY)
-    syscall(SYS_tkill, thread, SIGXFSZ);
+void signal_if_too_large(pid_t thread, int64_t result) {
+  if (result == -EFBIG && size_limit_of(thread) != RLIM_INFINITY) syscall(SYS_tkill, thread, SIGXFSZ);
 }
 
 void FileCalls::serve(Transfer transfer) {
@@ -50,7 +49,7 @@ void FileCalls::end(int64_t result) {
   const HeldCall call = std::move(transfers_.front().call);
   transfers_.pop_front();
   if (!transfers_.empty()) carry_on();
-  if (call.is_alive()) signal_if_too_large(launch_, call.thread(), result);
+  if (call.is_alive()) signal_if_too_large(call.thread(), result);
   call.answer(result);  // which may start another
 }
 

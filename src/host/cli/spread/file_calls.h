@@ -8,7 +8,7 @@
 namespace keyspan::spread {
 
 // Sends SIGXFSZ if that goes with a write's result.
-void signal_if_too_large(const Launch& launch, pid_t thread, int64_t result);
+void signal_if_too_large(pid_t thread, int64_t result);
 
 // Has the stand-in make a worker's reads and writes on its real regular files. They go a piece at a time, and
 // the stand-in collects a write's pieces.
@@ -22,7 +22,7 @@ class FileCalls {
     int64_t done = 0;
   };
 
-  FileCalls(const Launch& launch, OriginCalls& origin) : launch_(launch), origin_(origin) {}
+  explicit FileCalls(OriginCalls& origin) : origin_(origin) {}
 
   void serve(Transfer transfer);
 
@@ -30,7 +30,6 @@ class FileCalls {
   void carry_on();
   void end(int64_t result);
 
-  const Launch& launch_;
   OriginCalls& origin_;
   std::deque<Transfer> transfers_;  // only the first is under way, so that pieces do not pile up
 };

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "cli/spread/thread_state.h"
 #include "spread/channel.h"
 
 namespace keyspan::spread {
@@ -22,6 +23,7 @@ class OriginCalls {
   uint64_t ask(pid_t thread, Call call, Done done) {
     if constexpr (std::is_same_v<Call, FileCall>) {
       if (call.verb == FileCall::Verb::Write) written_.insert(call.descriptor);
+      if (call.may_grow()) call.size_limit = thread == 0 ? RLIM_INFINITY : size_limit_of(thread);
     }
     call.number = add(thread, std::move(done));
     channel_.send(std::move(call));

@@ -23,6 +23,11 @@ FileAnswer RealFiles::serve(FileCall& call) {
 
 int64_t RealFiles::run(FileCall& call, std::string& bytes) {
   const int file = call.descriptor;
+  if (rlimit size{};
+      call.may_grow() && getrlimit(RLIMIT_FSIZE, &size) == 0 && size.rlim_cur != call.size_limit) {
+    size.rlim_cur = std::min(call.size_limit, size.rlim_max);
+    setrlimit(RLIMIT_FSIZE, &size);
+  }
   switch (call.verb) {
     case Verb::Echo:
       return 0;

@@ -145,7 +145,7 @@ class Runner {
   tracer::Guest& guest_ = tracer::make_guest();
   OriginCalls origin_{channel_};
   PipeCalls pipe_calls_{launch_, origin_, pipes_};
-  FileCalls file_calls_{launch_, origin_};
+  FileCalls file_calls_{origin_};
   HeldCalls held_calls_{launch_, guest_, origin_, file_calls_, pipe_calls_};
   std::optional<RemoteFiles> files_;
   bool has_tracer_ = true;

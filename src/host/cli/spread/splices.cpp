@@ -125,7 +125,7 @@ void Splices::write(const Shared& splice) {
                 [=, this](std::optional<long> result) { on_written(splice, result.value_or(-EPIPE)); });
   }
   const long result = write_here(*splice);
-  signal_if_too_large(launch_, splice->call.thread(), result);
+  signal_if_too_large(splice->call.thread(), result);
   result == -EAGAIN ? wait_for_room(splice) : on_written(splice, result);
 }
 
@@ -134,7 +134,7 @@ long Splices::write_here(Splice& splice) const {
   const Rights& rights = launch_.rights;
   rlimit own{};
   getrlimit(RLIMIT_FSIZE, &own);
-  const rlimit users{std::min<rlim_t>(rights.limits[RLIMIT_FSIZE].first, own.rlim_max), own.rlim_max};
+  const rlimit users{std::min(size_limit_of(splice.call.thread()), own.rlim_max), own.rlim_max};
   if (setrlimit(RLIMIT_FSIZE, &users) != 0 || setresuid(rights.uid, rights.uid, 0) != 0) return -errno;
   const iovec all{splice.bytes.data(), splice.bytes.size()};
   const int64_t offset = splice.sink.offset ? *splice.sink.offset + splice.done : -1;

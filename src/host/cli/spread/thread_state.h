@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/resource.h>
+
 #include "os/proc.h"
 #include "shim/runtime/kernel.h"
 
@@ -23,5 +25,15 @@ class ThreadState {
 
   std::string status_;
 };
+
+// Its soft RLIMIT_FSIZE. prlimit would need CAP_SYS_RESOURCE.
+inline rlim_t size_limit_of(pid_t thread) {
+  constexpr std::string_view kLabel = "\nMax file size";
+  const std::string table = os::read_proc(thread, "limits");
+  const size_t label = table.find(kLabel);
+  if (label == std::string::npos) return 0;
+  const char* limit = &table[table.find_first_not_of(' ', label + kLabel.size())];
+  return *limit == 'u' ? RLIM_INFINITY : strtoull(limit, nullptr, 10);
+}
 
 }  // namespace keyspan::spread
