@@ -21,4 +21,6 @@ By reading, a SIGSTOP for a starting worker with a log could wait for ever, sinc
 
 **Wrong guesses.** A guest's filter heeds no mark, so the runner's own `PR_SET_PDEATHSIG` went to the stand-in, which then died with its parent. Routing a `killpg` to the origin was not enough, since the origin passed it straight back to the leader.
 
-**Open.** A real-time signal for the group can reach an ended worker's children twice, if it falls just after the heir's fork.
+The one queue deadlocked about 1 nested job in 100. An inner worker's signal for its parent is sent by its stand-in, whose `poll` was waiting behind that very signal. News now passes such a signal.
+
+**Open.** News that passes an inner worker's signal also passes any others that are queued behind it. A real-time signal for the group can reach an ended worker's children twice, if it falls just after the heir's fork.

@@ -113,3 +113,10 @@ def delayed():
 @pytest.mark.parametrize("job", JOBS)
 def test_the_order_is_the_kernels(delayed, folder, job):
     agree(delayed, folder, JOBS[job])
+
+
+def test_a_workers_worker_signals_it_between_writes(delayed, folder):
+    """The inner stand-in must send each signal, while its own polls wait for the outer one."""
+    agree(delayed, folder, """
+        wait(start('say(wait(start_ready("for line in range(30): say(line); ready()")))'))
+    """, "--per-node", 1)

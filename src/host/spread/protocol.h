@@ -326,6 +326,12 @@ struct Heir {
   KS_FIELDS(pid)
 };
 
+// Between agents: a stand-in on the host is to send the Signal that is under way. That may be the worker's
+// own child, which first needs the answer to a call on a forwarded file. So no news may wait for this signal.
+struct Detoured {
+  KS_NO_FIELDS
+};
+
 // Between agents: the host has taken so many of the origin's bytes.
 struct Taken {
   uint64_t bytes = 0;
@@ -340,6 +346,6 @@ struct Abandoned {
 
 using Message = std::variant<Launch, Started, Refused, Data, Flow, Signal, Kill, Done, Flush, Adopted,
                              Stopped, Ended, Taken, Abandoned, Sync, Entered, FileCall, FileAnswer, LockCall,
-                             PipeCall, DeathSignalCall, Heir>;
+                             PipeCall, DeathSignalCall, Heir, Detoured>;
 
 }  // namespace keyspan::spread

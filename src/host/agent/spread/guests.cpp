@@ -175,6 +175,7 @@ void Guests::deliver(const Key& key, const spread::Signal& signal) {
     error == 0 ? report(key, spread::Done{}) : by_runner(nullptr);
   };
   if (stand_ins_.user_of(signal.sender) != guest.uid) return context_.server.deliver(relayed, sent);
+  report(key, spread::Detoured{});
   stand_ins_.send_for_worker(relayed, [sent](int error, int32_t, int32_t) { sent(error); });
 }
 

@@ -181,6 +181,7 @@ void StandIns::on_message(const Origin& host, uint64_t number, const spread::Mes
   if (const auto* stop = std::get_if<spread::Stopped>(&message))
     return has_stop_under_way(worker) ? void() : on_stopped(worker, stop->signal);
   if (const auto* end = std::get_if<spread::Ended>(&message)) return on_ended(worker, *end);
+  if (std::holds_alternative<spread::Detoured>(message)) return on_detour(worker);
   if (const auto* taken = std::get_if<spread::Taken>(&message)) {
     worker.untaken -= taken->bytes;
   } else if (const auto* done = std::get_if<spread::Done>(&message)) {

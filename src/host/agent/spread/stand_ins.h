@@ -51,6 +51,7 @@ class StandIns final : programs::ProcessObserver {
     std::shared_ptr<int> error;  // if the sender is to know
     std::unique_ptr<spread::Message> news;
     size_t size = 0;  // of the news, which counts as untaken while it waits
+    bool is_detoured = false;
   };
 
   struct Worker {
@@ -107,6 +108,8 @@ class StandIns final : programs::ProcessObserver {
   void on_signal_request(Worker& worker, const spread::Message& message);
   void on_stopped(Worker& worker, int signal);
   void deliver(Worker& worker, Delivery delivery);
+  void on_detour(Worker& worker);
+  void post_news(Worker& worker, Delivery& delivery);
   void deliver_next(Worker& worker, int error);
   void deliver_unblockable(Worker& worker, int signal, bool for_group);
   void skip_flushes(Worker& worker);

@@ -156,10 +156,20 @@ void StandIns::on_stopped(Worker& worker, int signal) {
 }
 
 void StandIns::pass_on(Worker& worker, spread::Message news) {
-  if (worker.deliveries.empty()) return post(worker, news);
+  if (worker.deliveries.empty() || worker.deliveries.front().is_detoured) return post(worker, news);
   const size_t size = spread::to_bytes(news).size();
   worker.untaken += size;
   deliver(worker, {.news = std::make_unique<spread::Message>(std::move(news)), .size = size});
+}
+
+void StandIns::post_news(Worker& worker, Delivery& delivery) {
+  worker.untaken -= std::exchange(delivery.size, 0);
+  if (const std::unique_ptr<spread::Message> news = std::move(delivery.news)) post(worker, *news);
+}
+
+void StandIns::on_detour(Worker& worker) {
+  if (!worker.deliveries.empty()) worker.deliveries.front().is_detoured = true;
+  for (Delivery& delivery : worker.deliveries) post_news(worker, delivery);
 }
 
 void StandIns::deliver(Worker& worker, Delivery delivery) {
@@ -174,8 +184,7 @@ void StandIns::deliver_next(Worker& worker, int error) {
   std::vector<Pending> finished;
   do {
     Delivery& first = worker.deliveries.front();
-    worker.untaken -= first.size;
-    if (first.news) post(worker, *first.news);
+    post_news(worker, first);
     finished.push_back(std::move(first.pending));
     worker.deliveries.pop_front();
   } while (!worker.deliveries.empty() && !worker.deliveries.front().signal);
