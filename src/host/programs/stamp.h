@@ -18,7 +18,7 @@ pid_t find_host_group(pid_t neighbour, pid_t group);
 // answer may be any number.
 pid_t find_last_child(pid_t host_tid);
 
-// The process's parent if it has not called exec since its fork or clone, and otherwise 0.
+// The process's parent if the two may share their memory, and otherwise 0.
 pid_t find_forker(pid_t host_pid);
 
 // A number that grows at each exec, before the new program runs. 0 if the thread is gone.
