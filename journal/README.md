@@ -743,3 +743,5 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A stop lost a page that a hung read had pinned](bugs/stop-loses-pinned-page.md)
 - [A threaded process showed its end before its saves and undo](bugs/threaded-end-shows-early.md)
 - [A store into a silent process was left out of its writer's release](bugs/write-through-silent.md)
+- [On Linux 6.12, an exit with SIGKILL pending is not held](bugs/killed-dump-is-not-held.md)
+- [A niced exit holds its node's others](bugs/niced-exit-holds-others.md)
