@@ -118,5 +118,14 @@ def test_the_order_is_the_kernels(delayed, folder, job):
 def test_a_workers_worker_signals_it_between_writes(delayed, folder):
     """The inner stand-in must send each signal, while its own polls wait for the outer one."""
     agree(delayed, folder, """
-        wait(start('say(wait(start_ready("for line in range(30): say(line); ready()")))'))
+        out, into = pipe()
+        inner = f'''
+        import _thread
+        def write():
+            while True: os.write({into}, b".")
+        _thread.start_new_thread(write, ())
+        for _ in range(50): ready()
+        os._exit(0)'''
+        pid = start(f"say(wait(start_ready({inner!r})))")
+        os.close(into); read_all(out); wait(pid)
     """, "--per-node", 1)
