@@ -8,6 +8,6 @@ A model tester found this in 0.6.0.
 
 **Fix.** A witness always answers on a new connection of its own.
 
-**Test.** `test_a_node_that_can_dial_but_not_be_dialled_is_the_one_to_go` in tests/faults/firewalls_test.py.
+**Test.** `test_a_node_that_can_dial_but_not_be_dialled_is_the_one_to_go` in tests/faults/firewalls_test.py. A first version ran under load, and passed on 0.6.0 too.
 
 **Cost, and what is left.** A reconnection for each knock, during a dispute only.

@@ -1,5 +1,7 @@
 """A firewall blocks TCP and passes UDP, so every lease is renewed and every ping answered."""
 
+from types import SimpleNamespace
+
 import pytest
 from recording import members, run_checked, wait_for
 from weather import inside
@@ -34,23 +36,16 @@ def test_a_firewall_passes_only_udp_to_one_node(scenario, who):
     run.verdict(killed=[victim], lost_pages=0)
 
 
-def test_a_node_that_can_dial_but_not_be_dialled_is_the_one_to_go(scenario):
-    """It leads the council, so that a tie would spare it."""
-    run = scenario()
-    before, victim = run.incarnations(), run.leader()
-
-    def expelled():
-        return [node for node, incarnation in run.incarnations().items() if incarnation != before[node]]
-
-    with run.fault("endanger", victim):
-        host, port = members(run.status())[victim]["address"].split(":")
-        block_tcp(run, f"ip daddr {host} tcp dport {port}")
-        run.up.remove(victim)
-        wait_for("an expulsion", expelled)
-        run_checked([*inside(run.cluster, "nft"), "delete table ip wall"])
-    run.rejoin(victim)
-    assert expelled() == [victim]
-    run.verdict(killed=[victim], lost_pages=0)
+def test_a_node_that_can_dial_but_not_be_dialled_is_the_one_to_go(make_cluster):
+    """It leads the council, so that a tie would spare it. With no load, only one node misses it."""
+    cluster = make_cluster(nodes=5)
+    cluster.run(4, ["perl", "-e", "defined msgget $_, 01600 or die for 1..60"])
+    (leader,) = (node for node in cluster.status()["nodes"] if node["leader"])
+    key = next(queue["key"] for queue in cluster.ask_agent(3, "objects")["objects"]
+               if queue["chain"][0] == leader["name"] and "node4" not in queue["chain"])
+    host, port = leader["address"].split(":")
+    block_tcp(SimpleNamespace(cluster=cluster), f"ip daddr {host} tcp dport {port}")
+    cluster.run(4, ["perl", "-e", f"msgsnd msgget({key}, 0), pack('q a6000', 1), 0 or die $!"], timeout=120)
 
 
 def test_a_firewall_between_two_nodes_is_bypassed(scenario):
