@@ -6,7 +6,7 @@ A model tester found this in [the claims of messages](deaf-node-loses-messages.m
 
 **Cause.** A receiver with a handler due withdraws. Every later receiver then shifts by one message, and gets a new text. Calls grew longer, so more of them met a signal.
 
-**Fix.** A receive that would depend on open offers waits in the backlog while those hold 256 KB. Giving the lapsed message to the last receiver would send less, but it changes the order in which calls are served.
+**Fix.** A receive that would depend on open offers waits in the backlog while those hold 48 KB. The first limit, 256 KB, still sent 400 MB. Giving the lapsed message to the last receiver would send less, but it changes the order in which calls are served.
 
 **Test.** `LateAnswers.FewLargeTextsAreOfferedBehindOneAnother`.
 

@@ -6,7 +6,7 @@ A model tester found this in 0.6.0, while checking [the fix for a simpler case](
 
 **Cause.** A waker waited only if its offer went to a sleeper that had been seen. A's lapse passed it on too late.
 
-**Fix.** Showing a sleeper marks all that are ahead of it.
+**Fix.** Showing a sleeper marks its rivals that are ahead of it. The first version marked every earlier sleeper, and the next model tester showed a post to another semaphore waiting 2.5 s for one (`look-holds-waker`).
 
 **Test.** `LateAnswers.AWakerWaitsForThoseAheadOfASleeperThatWasShownAsleep`.
 

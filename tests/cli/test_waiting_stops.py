@@ -32,6 +32,23 @@ def test_the_last_copies_stay_for_an_agent_that_waits_to_join():
         cluster.run(1, [*PERL, RECEIVE], timeout=PATIENCE)
 
 
+def test_a_lone_member_stays_for_an_agent_that_waits_to_join(folder):
+    with configured(folder, 3, "copies = 3") as cluster:
+        for last in (0, 1, 2, 0):
+            await_rest(cluster, 3)
+            cluster.run(last, [*PERL, SEND])
+            agent = agent_pid(cluster, last)
+            others = [node for node in range(3) if node != last]
+            for fault in ("crash", "restart"):
+                for node in others:
+                    cluster.drill(fault, node)
+            os.kill(agent, signal.SIGTERM)
+            eventually(lambda: is_dead(agent), 2 * PATIENCE)
+            cluster.drill("restart", last)
+            eventually(lambda: cluster.run(last, ["true"], check=False).returncode == 0)
+            cluster.run(last, [*PERL, RECEIVE], timeout=PATIENCE)
+
+
 def test_a_signalled_voter_waits_for_its_turn_behind_a_stop_that_finds_no_room(folder):
     pages = 72_000
     with configured(folder, 6, "memory_mb = 300\npages.cache_mb = 16") as cluster:

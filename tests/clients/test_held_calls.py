@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from localcluster import BIN, BareKernel, LocalCluster, eventually, run_checked
 from support import program_of, state
-from test_ends import VICTIM, Puppet, World, machines, taking, world  # noqa: F401 (fixtures)
+from test_ends import OBSERVER, VICTIM, Puppet, World, machines, taking, world  # noqa: F401 (fixtures)
 from weather import Weather, inside
 
 HELD = BIN.parent / "tests/clients/held"
@@ -161,6 +161,38 @@ def test_a_sleeper_that_died_in_a_fault_leaves_what_is_posted_later(world, kind,
         assert world.observer(give) == 0
     finally:
         world.machines.drill(*(["heal"] if fault == "cut" else ["resume", VICTIM]))
+    assert world.victim.result() == "ended"
+    assert world.observer(left) == 0
+
+
+@on_a_cluster
+@pytest.mark.parametrize("past", ["passed over", "signalled"])
+def test_nor_does_an_earlier_turn_or_signal_let_a_dead_sleeper_take_more(world, past):
+    take, give, left = taking(world, "message")
+    world.victim(f"libc.signal({int(signal.SIGUSR1)}, libc.getpid)")
+    world.victim.begin(take)
+    world.settle(world.victim)
+
+    def is_suspected():
+        return any(each["state"] == "suspected" for each in world.machines.ask_agent(OBSERVER, "status")["nodes"])
+
+    try:
+        world.machines.drill("cut", VICTIM)
+        if past == "signalled":
+            world.victim.signal(signal.SIGUSR1)
+            await_hold(world.victim)
+        else:
+            assert world.observer(give) == world.observer(left) == 0
+            world.machines.drill("heal")
+            eventually(lambda: not is_suspected())
+            assert world.observer(left) != 0  # the home has heard of the return too
+            world.machines.drill("cut", VICTIM)
+        world.machines.ask_agent(VICTIM, "activity")
+        world.victim.signal(signal.SIGKILL)
+        time.sleep(0.5)
+        assert world.observer(give) == 0
+    finally:
+        world.machines.drill("heal")
     assert world.victim.result() == "ended"
     assert world.observer(left) == 0
 

@@ -366,11 +366,14 @@ void Agent::check_leaving(Time now) {
 
 bool Agent::must_stay() {
   if (has_programs()) return true;
-  return hands_over() && (warden_ || node_.cache().has_unsaved_writes() || node_.map().members.size() > 1);
+  return hands_over() && (warden_ || node_.cache().has_unsaved_writes() || !last_copies_.is_alone());
+}
+
+bool Agent::can_drain() const {
+  return draining_ || node_.map().staying_without(node_.id()) >= node_.map().settings.fewest_copies();
 }
 
 bool Agent::may_give_up() {
-  const ClusterMap& map = node_.map();
   const bool is_saving = warden_ || node_.cache().has_unsaved_writes();
   if (hands_over()) {
     last_copies_.ask();
@@ -380,8 +383,7 @@ bool Agent::may_give_up() {
     }
   }
   const bool has_waited = headway_.stalled() || (stalled_before_stop_ && !is_saving);
-  const bool can_drain = draining_ || map.staying_without(node_.id()) >= map.settings.fewest_copies();
-  if (!has_waited && (is_saving || can_drain)) return false;
+  if (!has_waited && (is_saving || can_drain())) return false;
   return !hands_over() || last_copies_.may_end(has_waited);
 }
 
@@ -391,7 +393,7 @@ std::string Agent::left_behind() {
     parts.push_back(fmt::format("unsaved pages, which are lost ({} of them written)",
                                 node_.cache().pages_to_hand_back()));
   if (const int copies = copies_on(node_.map(), node_.id());
-      (draining_ || last_copies_.others_can_serve()) && copies > 0)
+      copies > 0 && can_drain() && (draining_ || last_copies_.others_can_serve()))
     parts.push_back(
         fmt::format("its copies of {} shards, which are lost if their other holders go too", copies));
   return fmt::format("{}", fmt::join(parts, ", and "));

@@ -112,6 +112,7 @@ class Agent final : public os::Task, node::Host {
   std::string left_behind();
   bool hands_over() const { return !removed_ && !gave_up_ && !shutdown_.has_begun(); }
   bool must_stay();
+  bool can_drain() const;
   bool may_give_up();
   void announce_founding();
   void on_programs_gone(const std::string& why);

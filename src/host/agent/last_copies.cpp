@@ -55,6 +55,10 @@ bool LastCopies::may_end(bool has_waited) {
   return false;
 }
 
+bool LastCopies::is_alone() const {
+  return node_.map().members.size() <= 1 && roll_calls_ > 1 && node_.council().outsiders().empty();
+}
+
 bool LastCopies::others_can_serve() const {
   return staying_ && std::ssize(*staying_) >= node_.map().settings.fewest_copies();
 }
@@ -69,6 +73,7 @@ void LastCopies::on_answers(const Broadcast::Json& answers) {
   Nodes& staying = staying_.emplace();
   for (const Broadcast::Json& answer : answers)
     (answer.value("stays", false) ? staying : stopping_).insert(answer.value("id", kNoNode));
+  if (!staying.empty()) roll_calls_ = 0;
 }
 
 LastCopies::Nodes LastCopies::unheard() const {

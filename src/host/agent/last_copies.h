@@ -24,6 +24,9 @@ class LastCopies {
   // runs on at all, in the map or outside it.
   bool may_end(bool has_waited);
 
+  // Whether no other agent runs. The map cannot tell: a restarted node leaves it before it enters again.
+  bool is_alone() const;
+
   // Whether enough nodes stay to make a cluster.
   bool others_can_serve() const;
 

@@ -149,13 +149,11 @@ bool Dispatcher::can_claim(sysv::CallId call) {
   return found != calls_.end() && found->second->call->ioctl && !must_yield_to_signal(*found->second);
 }
 
-// An ioctl gets one interrupt, so that dates a death only if nothing else has woken the thread.
+// An ioctl gets one interrupt. If that came before the death, the error is on the side of leaving an offer.
 std::optional<Duration> Dispatcher::dead_for(sysv::CallId id) {
   const Thread& thread = *calls_.at(id);
   const Thread::Call& call = *thread.call;
-  if (!call.woken || call.interrupted.value_or(Disturbance::Death) != Disturbance::Death ||
-      find_disturbance(thread.host_tid) != Disturbance::Death)
-    return std::nullopt;
+  if (!call.woken || find_disturbance(thread.host_tid) != Disturbance::Death) return std::nullopt;
   return clock_.now() - call.woken_at;
 }
 

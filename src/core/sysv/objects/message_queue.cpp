@@ -12,7 +12,7 @@ namespace {
 constexpr uint64_t kSleepersShare = 4;  // one part in this many of the room
 
 // A lapse shifts every later receiver to another message, and so sends all their texts again.
-constexpr uint64_t kMostOfferedInLine = 256 << 10;
+constexpr uint64_t kMostOfferedInLine = 48 << 10;
 
 const Send& send_of(const Call& call) { return std::get<Send>(call.request); }
 const Receive& receive_of(const Call& call) { return std::get<Receive>(call.request); }
@@ -34,6 +34,11 @@ int64_t size_received(const Bytes& text, const Receive& receive) {
 
 int64_t highest_type(const Receive& receive) {
   return receive.type < 0 && receive.type != INT64_MIN ? -receive.type : INT64_MAX;
+}
+
+// The only type that it takes, or 0.
+int64_t line_of(const Receive& receive) {
+  return receive.type > 0 && (receive.flags & MSG_EXCEPT) == 0 ? receive.type : 0;
 }
 
 Bytes with_type(int64_t type, Bytes text) {
@@ -206,8 +211,7 @@ void MessageQueue::remove(Ticket message, const LastUse& stamp) {
 // ---- Receivers ----
 
 std::pair<int64_t, Ticket> MessageQueue::place_of(Ticket receiver) {
-  const Receive& receive = receive_of(sleeper(receiver).call);
-  return {receive.type > 0 && (receive.flags & MSG_EXCEPT) == 0 ? receive.type : 0, receiver};
+  return {line_of(receive_of(sleeper(receiver).call)), receiver};
 }
 
 void MessageQueue::line_up_receiver(Ticket receiver) {
@@ -390,6 +394,12 @@ void MessageQueue::send_again(Ticket sender, const StepContext& context) {
   step_out_sender(sender);
   line_up_sender(sender);
   sleep_or_end(sender, context);
+}
+
+bool MessageQueue::are_rivals(const Call& one, const Call& other) const {
+  if (is_send(one) || is_send(other)) return is_send(one) == is_send(other);
+  const int64_t first = line_of(receive_of(one)), second = line_of(receive_of(other));
+  return first == second || first == 0 || second == 0;
 }
 
 bool MessageQueue::awaits_seen_receiver(Ticket message) const {

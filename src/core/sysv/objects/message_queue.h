@@ -119,6 +119,7 @@ class MessageQueue final : public WaitingRoom {
   void on_claim(Ticket ticket, const StepContext& context) override;
   void on_lapse(const StepContext& context) override;
   void on_return(const StepContext& context) override;
+  bool are_rivals(const Call& one, const Call& other) const override;
   void on_seen(Sleeper& sleeper) override { sleeper.seen = true; }
   void on_leave(Ticket ticket) override;
   void answer(const Call& call, int64_t value, Bytes data, const StepContext& context) override;

@@ -394,6 +394,10 @@ void SemaphoreSet::on_return(const StepContext& context) {
   wake_after(named, context);
 }
 
+bool SemaphoreSet::are_rivals(const Call& one, const Call& other) const {
+  return groups_.of(ops_of(one).front().number) == groups_.of(ops_of(other).front().number);
+}
+
 void SemaphoreSet::on_seen(Sleeper& sleeper) {
   if (!std::exchange(sleeper.counted, true)) ++counted_;
 }

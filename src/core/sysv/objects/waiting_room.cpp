@@ -83,7 +83,7 @@ bool WaitingRoom::show_asleep(const Origin& from, CallId call, const StepContext
   // A lapse would pass their offers on to this one, so their wakers must wait too.
   for (auto& [ticket, ahead] :
        std::ranges::subrange(sleepers_.begin(), sleepers_.upper_bound(found->second))) {
-    if (available(ahead, context)) on_seen(ahead);
+    if (available(ahead, context) && are_rivals(ahead.call, sleeper(found->second).call)) on_seen(ahead);
   }
   return true;
 }
@@ -278,6 +278,7 @@ void WaitingRoom::sleep_or_end(Ticket ticket, const StepContext& context) {
   const auto* operate = std::get_if<Operate>(&call.request);
   if (waiting.stage == Stage::Gone) return finish(ticket, -int64_t{call.interrupted}, {}, context);
   if (!available(waiting, context)) return;
+  waiting.served_at.reset();
   if (call.interrupted != 0) {
     leaving_.insert(ticket);
   } else if (operate != nullptr && operate->timeout && waiting.sleep == 0) {

@@ -18,7 +18,7 @@ class WaitingRoom {
   void update(const Origin& from, const Update& update, const StepContext& context);
   void set_standing(const Origin& origin, Standing standing, const StepContext& context);
 
-  // Whether the call sleeps in its place. If so it now counts as seen, as do those ahead of it.
+  // Whether the call sleeps in its place. If so it now counts as seen, as do its rivals ahead of it.
   bool show_asleep(const Origin& from, CallId call, const StepContext& context);
 
   // Its space is no longer still.
@@ -56,7 +56,7 @@ class WaitingRoom {
     Epoch sleep_epoch = 0;
     std::optional<Moment> alive_at;  // its node's latest word, if it came when the sleeper was next in line
     std::optional<Moment> probed_at;
-    std::optional<Moment> served_at;  // its first offer, or when it was first passed over
+    std::optional<Moment> served_at;  // its first offer or passing over, since it was last in line
 
     void note_turn(const Moment& now) {
       sleep = 0;
@@ -85,6 +85,9 @@ class WaitingRoom {
 
   // Some sleepers that were passed over can take offers again.
   virtual void on_return(const StepContext& context) = 0;
+
+  // Whether what wakes the one could wake the other.
+  virtual bool are_rivals(const Call& one, const Call& other) const = 0;
 
   virtual void on_seen(Sleeper& sleeper) = 0;
 

@@ -132,6 +132,15 @@ TEST_F(LateAnswers, AWakerWaitsForThoseAheadOfASleeperThatWasShownAsleep) {
   EXPECT_TRUE(poster.result && sender.result);
 }
 
+TEST_F(LateAnswers, ButNotForThoseThatWaitForSomethingElse) {
+  semop(1, -1);
+  c.call(1, Receive{queue, 1, 9, 0});
+  ASSERT_TRUE(shows_asleep(semop(2, -1, 0, 1)) && shows_asleep(c.call(2, Receive{queue, 2, 9, 0})));
+  cut();
+  EXPECT_TRUE(semop(0, +1).result);
+  EXPECT_TRUE(send("text").result);
+}
+
 TEST_F(LateAnswers, FewLargeTextsAreOfferedBehindOneAnother) {
   constexpr int64_t kSize = 8000;
   constexpr size_t kCount = 100;
