@@ -745,3 +745,5 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A store into a silent process was left out of its writer's release](bugs/write-through-silent.md)
 - [On Linux 6.12, an exit with SIGKILL pending is not held](bugs/killed-dump-is-not-held.md)
 - [A niced exit holds its node's others](bugs/niced-exit-holds-others.md)
+- [A stop ended the last copies while two restarted nodes were joining](bugs/lone-member-drops-copies.md)
+- [A dead listener still took a later message, in two ways](bugs/old-turn-takes-message.md)
