@@ -6,7 +6,7 @@
 
 **Cause.** The segment's node was judged by the range of its creator's pid. A spread worker has another node's pid, and a node gets a new range when it restarts.
 
-**Fix.** The home records the address of the node that made the segment, and the shim asks whether that is its own. A node's id was tried first, but a restart changes that too. A restored segment belongs to the first node that attaches it.
+**Fix.** The home records the address of the node that made the segment, and the shim asks whether that is its own. A node's id was tried first, but a restart changes that too. A snapshot [keeps that address](restored-segment-changes-maker.md).
 
 **Test.** `test_a_segment_is_its_nodes_own_after_a_restart` and the test after it, in `clients.named_semaphores`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The real path came from `/proc/self/fd`. Without that, the given text stood in for it.
 
-**Fix.** `follow_path` starts from `getcwd` and follows links by itself. A path that is too long for that gives ENAMETOOLONG.
+**Fix.** `follow_path` starts from `getcwd` and follows links by itself. A path that is too long for that [has a substitute](deep-folder-ftok-fails.md).
 
 **Test.** `test_a_path_has_its_key_without_proc` in `clients.key_paths`.
 

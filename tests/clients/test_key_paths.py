@@ -59,3 +59,20 @@ def test_a_file_that_only_another_machine_has_earns_a_message(cluster, key, prog
 def test_a_file_that_only_another_machine_has_gives_its_key(cluster, key):
     path, made = on_master_alone(cluster, key)
     assert cluster.run(1, [DYNAMIC, "get", path, "ftok"], check=False).stdout == f"{made}\n"
+
+
+def test_polling_for_a_missing_file_earns_one_message(cluster, key):
+    path, _ = on_master_alone(cluster, key)
+    done = cluster.run(1, ["perl", "-MIPC::SysV=ftok", "-e", f"ftok('{path}', 1) for 1 .. 20"])
+    assert done.stderr.count("this machine lacks a file") == 1
+
+
+def test_folders_whose_paths_are_too_long_have_a_key_each(cluster, key, tmp_path):
+    run_checked(["gcc", "-x", "c", "-", "-o", tmp_path / "keys"], input=KEYS)
+    descend = f"for ('/dev/shm/deep-{key}', ('a' x 200) x 23) {{ mkdir; chdir $_ or die }} mkdir for 'x', 'y'; exec @ARGV"
+    command = ["perl", "-e", descend, tmp_path / "keys", "x", ".", "../y", ".", "..", "x"]
+    done = cluster.run(1, command)
+    one, other, again = done.stdout.split()
+    assert one == again and len({one, other, "-1"}) == 3
+    assert done.stderr.count("other machines get another key") == 2
+    assert cluster.run(1, command).stdout == done.stdout

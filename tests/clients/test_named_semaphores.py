@@ -585,3 +585,17 @@ def test_a_semaphore_that_a_dead_machine_left_held_earns_a_message(left_held):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: cleanup-misses-named-lock")
 def test_a_listing_has_the_names_of_other_machines(left_held):
     assert "sem.b" in left_held.run(1, ["ls", "/dev/shm"]).stdout.split()
+
+
+def test_a_restored_segment_is_its_makers_unless_that_machine_is_gone(key, name, tmp_path):
+    actions = [f"attach:{key}", f"memory:{name}", "mutex"]
+    with LocalCluster(nodes=3) as cluster:
+        assert answers(cluster, 2, *actions) == ["0"] * 3
+        cluster.keyspan("space", "snapshot", "default", tmp_path)
+        cluster.run(0, ["ipcrm", "--all"])
+        cluster.keyspan("space", "restore", tmp_path)
+        assert REFUSAL in cluster.run(1, [USER, *actions], check=False).stderr
+        assert answers(cluster, 2, *actions) == ["0"] * 3
+    with LocalCluster(nodes=1) as cluster:
+        cluster.keyspan("space", "restore", tmp_path)
+        assert answers(cluster, 0, f"attach:{key}", f"memory:{name}2", "mutex") == ["0"] * 3

@@ -266,3 +266,48 @@ def test_a_message_for_a_segment_is_saved_there_or_in_its_queue(site, tmp_path, 
             site.space("restore", tmp_path, "--as", f"{linking}{turn}", "--renumber")
             site.run(f"{linking}{turn}", 0, [program, "check"])
     site.space("remove", linking)
+
+
+# The child gets no further than the system call that stores its message. Its tracer then holds it, or sends it
+# to a handler that ends its first thread.
+HELD_RECEIVER = r"""
+#include <pthread.h>
+#include <signal.h>
+#include <stdio.h>
+#include <sys/msg.h>
+#include <sys/ptrace.h>
+#include <sys/shm.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+void end_thread(int signal) { syscall(SYS_exit, 0); }
+void* idle(void* unused) { for (;;) pause(); }
+int main(int count, char** words) {
+  int queue = msgget(1, IPC_CREAT | 0600), status;
+  struct { long type; volatile long number; } own = {1, 7}, *shared = shmat(shmget(1, 16, IPC_CREAT | 0600), 0, 0);
+  msgsnd(queue, &own, 8, 0);
+  pid_t child = fork();
+  if (child == 0) {
+    signal(SIGUSR1, end_thread);
+    pthread_create(&(pthread_t){0}, 0, idle, 0);
+    if (ptrace(PTRACE_TRACEME, 0, 0, 0) == 0 && raise(SIGSTOP) == 0) msgrcv(queue, shared, 8, 0, 0);
+    return 1;
+  }
+  while (waitpid(child, &status, 0) == child && shared->number == 0) ptrace(PTRACE_SYSCALL, child, 0, 0);
+  if (!WIFSTOPPED(status) || (*words[1] == 'e' && ptrace(PTRACE_DETACH, child, 0, SIGUSR1) != 0)) return 1;
+  puts("stored"), fflush(stdout), pause();
+}
+"""
+
+
+@pytest.mark.parametrize("fate", ["traced", "ended"])
+def test_a_receiver_that_never_returns_from_its_call_holds_up_no_snapshot(site, tmp_path, fate):
+    program = tmp_path / "receiver"
+    subprocess.run(["cc", "-pthread", "-xc", "-o", program, "-"], input=HELD_RECEIVER, text=True, check=True)
+    with site.start(fate, 1, [program, fate]) as job:
+        assert read_line(job.stdout).strip() == "stored"
+        site.space("snapshot", fate, tmp_path, "--wait", 30)
+    site.space("restore", tmp_path, "--as", f"{fate}2", "--renumber")
+    show = "shmread(shmget(1, 0, 0), $got, 8, 8); print unpack 'q', $got unless msgrcv(msgget(1, 0), $left, 8, 0, 04000)"
+    assert site.perl(f"{fate}2", 0, show) == "7"
+    site.space("remove", fate)

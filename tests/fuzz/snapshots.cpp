@@ -16,15 +16,16 @@ struct SilentStep final : Step {
 
 // A sound record of some kind, with some of its bytes changed.
 std::optional<snapshot::Record> forged_record(Input& input) {
-  const std::array<snapshot::Record, 9> sound{snapshot::Set{.values = {1, 2}, .pids = {3, 4}},
-                                              snapshot::Queue{.capacity = 100},
-                                              snapshot::Messages{0, {{1, Bytes("text")}}},
-                                              snapshot::Segment{.size = 5000},
-                                              snapshot::Pages{0, 0, {1}, Bytes(std::string(4096, 'x'))},
-                                              snapshot::Memo{1, 2},
-                                              snapshot::File{.views = {{}}, .names = {1}},
-                                              snapshot::Device{1, {2}},
-                                              snapshot::Space{"name"}};
+  const std::array<snapshot::Record, 10> sound{snapshot::Set{.values = {1, 2}, .pids = {3, 4}},
+                                               snapshot::Queue{.capacity = 100},
+                                               snapshot::Messages{0, {{1, Bytes("text")}}},
+                                               snapshot::Segment{.size = 5000},
+                                               snapshot::Pages{0, 0, {1}, Bytes(std::string(4096, 'x'))},
+                                               snapshot::Memo{1, 2},
+                                               snapshot::File{.views = {{}}, .names = {1}},
+                                               snapshot::Device{1, {2}},
+                                               snapshot::Space{"name"},
+                                               snapshot::Maker{0, 1, 2}};
   std::string bytes(encode(sound.at(input.value<uint8_t>() % sound.size())));
   for (int changes = input.value<uint8_t>() % 4; changes > 0; --changes) {
     const size_t place = input.value<uint8_t>() % bytes.size();

@@ -24,6 +24,11 @@ std::string refusal_text(int64_t error) {
   }
 }
 
+bool is_member(const ClusterMap& map, const snapshot::Maker& maker) {
+  const Address address{maker.ip, maker.port};
+  return std::ranges::any_of(map.members, [&](const auto& each) { return each.second.address == address; });
+}
+
 }  // namespace
 
 Restoration::~Restoration() {
@@ -84,6 +89,8 @@ void Restoration::add_policy(const snapshot::Policy& policy, const Done& done) {
 void Restoration::add_to_table(const admin::Restore& request, const Done& done) {
   if (!vetting_) return done(refusal_text(-EINVAL));
   const ShardId home = vetting_->admit(request.record);
+  const auto* maker = std::get_if<snapshot::Maker>(&request.record);
+  if (maker != nullptr && !is_member(node_.map(), *maker)) return done({});
   pids_.add(request.record);
   const auto* segment = std::get_if<snapshot::Segment>(&request.record);
   const auto hear = [this, done, serial = segment != nullptr ? segment->serial : 0](

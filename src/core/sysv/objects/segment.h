@@ -20,6 +20,8 @@ class Segment {
 
   uint64_t size() const { return status_.info.size; }
   const SegmentInfo& info() const { return status_.info; }
+  const std::optional<Address>& maker() const { return maker_; }
+  void restore_maker(const Address& maker) { maker_ = maker; }
   bool has_offers() const { return false; }
   bool commutes(const Call&) const { return true; }
 
@@ -65,7 +67,7 @@ class Segment {
   int lock(const Control& control, const Credentials& who);
 
   SegmentStatus status_;
-  std::optional<Address> maker_;               // of a restored one, the first node to attach it
+  std::optional<Address> maker_;               // if its snapshot named no member, the first node to attach it
   absl::btree_map<Origin, int64_t> mappings_;  // all positive
   AttachTimes times_;
   Ticket changed_at_ = 0;

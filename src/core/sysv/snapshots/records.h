@@ -143,7 +143,16 @@ struct Policy {
   KS_FIELDS(defaults, caps)
 };
 
+// The address of the node that made an earlier Segment.
+struct Maker {
+  int32_t segment = 0;
+  uint32_t ip = 0;
+  uint16_t port = 0;
+
+  KS_FIELDS(segment, ip, port)
+};
+
 using Record =
-    std::variant<End, Space, Set, Queue, Messages, Segment, Pages, Part, Memo, File, Device, Policy>;
+    std::variant<End, Space, Set, Queue, Messages, Segment, Pages, Part, Memo, File, Device, Policy, Maker>;
 
 }  // namespace keyspan::snapshot

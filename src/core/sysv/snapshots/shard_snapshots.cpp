@@ -319,6 +319,8 @@ std::vector<snapshot::Record> ShardSnapshots::records_of(const Copy& order, Copy
     records.emplace_back(snapshot::Segment{identity_of(segment.header), own.info.id, own.info.size,
                                            (own.info.id & kLazySegment) != 0, own.cpid, own.lpid, own.atime,
                                            own.dtime});
+    if (const std::optional<Address>& maker = segment.maker())
+      records.emplace_back(snapshot::Maker{segment.header.id, maker->ip, maker->port});
   });
   contents_.memos.save_to(records, who.space);
   if (status.is_forbidden) records.clear();
@@ -458,6 +460,14 @@ Done ShardSnapshots::adopt(const Adopt& order, const StepContext& context) {
             Done done = adopt_object(contents_.segments, segment, saved.identity, order, context);
             done.segment = info;
             return done;
+          },
+          [&](const snapshot::Maker& maker) {
+            const auto id = restore->second.ids.find({Kind::Segment, maker.segment});
+            if (id == restore->second.ids.end()) return Done{-EINVAL};
+            contents_.segments.amend(id->second, context, [&](Segment& segment) {
+              segment.restore_maker({maker.ip, maker.port});
+            });
+            return Done{};
           },
           [&](const snapshot::Memo& memo) {
             const Memo proposal{memo.name, memo.value, memo.author, memo.expendable ? 1U : 0U};

@@ -46,6 +46,7 @@ ShardId Vetting::admit(const snapshot::Record& record) {
                         [&](const snapshot::Segment& segment) {
                           return admit_object(Kind::Segment, segment.identity, segment.size);
                         },
+                        [&](const snapshot::Maker& maker) { return shard_of_id(settings_, maker.segment); },
                         [&](const snapshot::Memo& memo) { return shard_of(Memo{memo.name}); },
                         [&](const snapshot::File& file) {
                           require_allowed(is_root(), "the cluster's records of files");

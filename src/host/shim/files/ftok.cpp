@@ -77,6 +77,11 @@ ClusterKey key_of_path(const Sighting& file, uint32_t own_key) {
             "Remove key spaces that are not in use, or use a shared file system: "};
   }
   if (found.error != 0) return {-found.error};
+  if (file.path == path_substitute(file)) {
+    return {found.key,
+            "this file's whole path is too long for ftok to compare, so other machines get another key for "
+            "theirs. If they need one key, use a shorter path: "};
+  }
   if (found.has_other_key) {
     return {found.key,
             "ftok has given this file another key under another name, since another machine has used this "
@@ -157,6 +162,8 @@ void warn_once(const char* path) {
 
 // Another machine's file may have been removed since, and nobody can be asked. So its key cannot be given.
 [[gnu::noinline]] void review_missing(const char* path) {
+  static constinit std::atomic<bool> warned = false;  // a client may poll for its server's file
+  if (warned) return;
   char buffer[PATH_MAX];
   const std::string_view real = follow_path(path, buffer);
   if (real.size() < 2 || is_beyond_cluster()) return;
@@ -170,7 +177,8 @@ void warn_once(const char* path) {
     if (marked(SYS_statx, AT_FDCWD, buffer, 0, kMountAndTimes, &file) == 0) break;
   }
   if (device_tag(glimpse(file, place_of(folder, file))) ==
-      static_cast<uint64_t>(last & sysv::Memo::kValueMask))
+          static_cast<uint64_t>(last & sysv::Memo::kValueMask) ||
+      warned.exchange(true))
     return;
   warn(
       "ftok fails, since this machine lacks a file that another has passed to ftok. Make it on every "

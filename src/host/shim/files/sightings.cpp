@@ -96,14 +96,19 @@ std::string_view follow_path(const char* path, char (&buffer)[PATH_MAX]) {
   return end == buffer ? std::string_view("/") : std::string_view(buffer, end);
 }
 
+uint64_t path_substitute(const Sighting& file) { return sysv::digest(file.device, file.inode) | 1; }
+
 long sight(int descriptor, const char* given, Sighting& sighting) {
   struct statx file{};
   if (const long error = look_afresh(descriptor, "", file)) return error;
   const devices::Place place = place_of({descriptor, "", AT_EMPTY_PATH}, file);
   char buffer[PATH_MAX];
   std::string_view real = real_path(descriptor, given, buffer);
-  if (real.empty() && *given != '\0') return -ENAMETOOLONG;
   sighting = glimpse(file, place);
+  if (real.empty() && *given != '\0') {
+    sighting.path = path_substitute(sighting);
+    return 0;
+  }
   sighting.leaf = PathHash().add(real).leaf();
   sighting.path = std::max<uint64_t>(PathHash().add(real).whole(), 1);
   if (place.reach == Sighting::Reach::Named || place.reach == Sighting::Reach::Unnamed) {

@@ -20,6 +20,9 @@ sysv::Sighting glimpse(const struct statx& file, const devices::Place& place);
 // that it has cached there, if they have changed.
 std::string_view follow_path(const char* path, char (&buffer)[PATH_MAX]);
 
+// Stands for a path that is too long to follow. The given one, such as ".", may be another file's too.
+uint64_t path_substitute(const sysv::Sighting& file);
+
 // These return 0 or -errno. `given` is the descriptor's path, or "", for when /proc cannot tell it.
 long sight(int descriptor, const char* given, sysv::Sighting& sighting);
 long sight_by_name(int folder, const char* path, sysv::Sighting& sighting);
