@@ -747,3 +747,8 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A niced exit holds its node's others](bugs/niced-exit-holds-others.md)
 - [A stop ended the last copies while two restarted nodes were joining](bugs/lone-member-drops-copies.md)
 - [A dead listener still took a later message, in two ways](bugs/old-turn-takes-message.md)
+- [A receiver under a debugger held up every snapshot](bugs/debugger-blocks-snapshot.md)
+- [`ftok` failed in a very deep folder](bugs/deep-folder-ftok-fails.md)
+- [A killed receiver's message is in neither its queue nor its segment](bugs/killed-receiver-skips-segment.md)
+- [Polling for a key file flooded stderr](bugs/missing-key-file-floods.md)
+- [A restored segment became its first reader's](bugs/restored-segment-changes-maker.md)
