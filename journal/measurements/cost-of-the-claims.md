@@ -21,3 +21,22 @@
 | pipeline | 6.67, 6.85, 6.24 | 7.07, 7.14, 6.90 |
 
 Our own limit of 80 s for the programs was too short. It cut off the Fortran stencil in one run of 0.6.0 and in all three of the other, and its traceback pushed one run's calls out of each record. The host disturbed the newer commit's second run, which gave 162 µs and 2.33.
+
+## With the fixes to ends, lazy saves and the loop
+
+The same comparison, with d8d8f46e. The lazy rows have `--repeats 1`, and a settings file with `pages.strict_saves = false`.
+
+| | 0.6.0 | d8d8f46e |
+|---|---|---|
+| `semop`, p50 in µs | 132, 144, 130 | 130, 127, 138 |
+| `msgsnd` | 131, 130, 139 | 119, 134, 130 |
+| `msgrcv` | 116, 118, 126 | 148, 163, 157 |
+| a message to a blocked receiver | 434, 428, 414 | 582, 557, 610 |
+| table, times the kernel | 1.47, 1.41, 1.52 | 1.51, 1.46, 1.44 |
+| task farm | 1.62, 1.67, 1.64 | 1.84, 1.87, 1.96 |
+| transpose | 3.42, 3.68, 3.71 | 3.77, 3.60, 3.52 |
+| lazy transpose | 2.59, 2.71, 2.61 | 2.60, 2.71, 2.58 |
+| lazy `stencil3d-zero` | 2.27, 2.40, 2.56 | 8.96, 8.84, 8.88 |
+| lazy `stencil-fortran` | 3.13, 3.51, 3.17 | 17.78, 17.77, 14.35 |
+
+The lazy stencils are now slower than 0.6.0's strict ones, at 5.6 and 13. They release several times in a step, so by [the rule as it is now kept](../bugs/lazy-run-not-in-a-row.md) they get no private runs. Why they fall below strict saves was not traced, nor was the farm's loss.

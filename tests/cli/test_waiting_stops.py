@@ -34,19 +34,21 @@ def test_the_last_copies_stay_for_an_agent_that_waits_to_join():
 
 def test_a_lone_member_stays_for_an_agent_that_waits_to_join(folder):
     with configured(folder, 3, "copies = 3") as cluster:
-        for last in (0, 1, 2, 0):
+        for turn in range(6):  # it is alone for 25 ms, and looks every 100
             await_rest(cluster, 3)
-            cluster.run(last, [*PERL, SEND])
-            agent = agent_pid(cluster, last)
-            others = [node for node in range(3) if node != last]
-            for fault in ("crash", "restart"):
-                for node in others:
-                    cluster.drill(fault, node)
+            cluster.run(0, [*PERL, SEND])
+            agent = agent_pid(cluster, 0)
+            for node in (1, 2):
+                cluster.drill("crash", node)
+            time.sleep(3.6)  # a lease
+            for node in (1, 2):
+                cluster.drill("restart", node)
+            time.sleep(turn / 60)
             os.kill(agent, signal.SIGTERM)
             eventually(lambda: is_dead(agent), 2 * PATIENCE)
-            cluster.drill("restart", last)
-            eventually(lambda: cluster.run(last, ["true"], check=False).returncode == 0)
-            cluster.run(last, [*PERL, RECEIVE], timeout=PATIENCE)
+            cluster.drill("restart", 0)
+            eventually(lambda: cluster.run(0, ["true"], check=False).returncode == 0)
+            cluster.run(0, [*PERL, RECEIVE], timeout=PATIENCE)
 
 
 def test_a_signalled_voter_waits_for_its_turn_behind_a_stop_that_finds_no_room(folder):
