@@ -6,7 +6,6 @@
 
 #include <condition_variable>
 #include <mutex>
-#include <thread>
 
 #include "base/time.h"
 #include "os/scheduling.h"
@@ -29,13 +28,16 @@ void write_out(std::string_view text) {
   }
 }
 
+}  // namespace
+
 // It locks for itself, as a waiter must let go of the lock.
 class QueuedSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
  public:
-  [[noreturn]] void write_for_ever() {
+  void write_until_closed() {
     std::unique_lock lock(state_mutex_);
     while (true) {
-      changed_.wait(lock, [&] { return !unwritten_.empty(); });
+      changed_.wait(lock, [&] { return closed_ || !unwritten_.empty(); });
+      if (unwritten_.empty()) return;
       std::string text = std::exchange(unwritten_, {});
       if (dropped_ > 0) {
         const std::string note =
@@ -49,6 +51,15 @@ class QueuedSink final : public spdlog::sinks::base_sink<spdlog::details::null_m
       written_ = lines;
       changed_.notify_all();
     }
+  }
+
+  // False if the writer hangs.
+  bool close() {
+    std::unique_lock lock(state_mutex_);
+    await_writer(lock, kFlushPatience);
+    closed_ = true;
+    changed_.notify_all();
+    return written_ == queued_;
   }
 
  private:
@@ -92,22 +103,22 @@ class QueuedSink final : public spdlog::sinks::base_sink<spdlog::details::null_m
   uint64_t queued_ = 0;  // in lines, as are the next two
   uint64_t written_ = 0;
   uint64_t dropped_ = 0;
+  bool closed_ = false;
   Duration patience_{};
   Steady::time_point refilled_at_;
 };
 
-}  // namespace
-
-void log_without_blocking() {
-  const auto sink = std::make_shared<QueuedSink>();
-  // Never joined, since its write may never end.
-  std::thread([sink, scheduling = os::Scheduling::present()] {
-    scheduling.apply();
-    sink->write_for_ever();
-  }).detach();
-  spdlog::set_default_logger(std::make_shared<spdlog::logger>("keyspand", sink));
+Log::Log()
+    : sink_(std::make_shared<QueuedSink>()), writer_([sink = sink_, scheduling = os::Scheduling::present()] {
+        scheduling.apply();
+        sink->write_until_closed();
+      }) {
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("keyspand", sink_));
   spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l: %v");
   spdlog::flush_on(spdlog::level::critical);
 }
+
+// A thread that outlived the first would keep the agent's locks and ports while /proc shows it as ended.
+Log::~Log() { sink_->close() ? writer_.join() : writer_.detach(); }
 
 }  // namespace keyspan::agent

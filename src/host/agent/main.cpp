@@ -97,7 +97,7 @@ int serve(const Config& config, bool is_installed) {
   os::must(os::Scheduling::of_agent().apply(), "cannot raise the agent's priority");
   std::signal(SIGPIPE, SIG_IGN);
   const os::Fd signals = stop_signals();
-  log_without_blocking();
+  const Log log;
   for (const ListedName& name : names) {
     if (name.address.is_nowhere()) spdlog::warn("{}; trying to join through the others", name.failure);
   }
@@ -163,11 +163,8 @@ int parse_and_serve(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   try {
-    const int status = keyspan::agent::parse_and_serve(argc, argv);
-    spdlog::default_logger()->flush();
-    return status;
+    return keyspan::agent::parse_and_serve(argc, argv);
   } catch (const std::exception& error) {
-    spdlog::default_logger()->flush();
     fmt::print(stderr, "keyspand: {}\n", error.what());
     return dynamic_cast<const keyspan::agent::ConfigError*>(&error) != nullptr ? EX_CONFIG : 1;
   }
