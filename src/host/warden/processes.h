@@ -60,8 +60,9 @@ pid_t own_pid_max();
 void hide_freeze(Control& control);
 
 // Kills the programs that have left the node's cgroups, since a freeze misses them. Returns how many of
-// them were still running, or nothing if it could not look.
-std::optional<uint32_t> kill_strays(const Control& control);
+// them were still running, or nothing if it could not look. `tally` rises before each kill, since the
+// victim's `keyspan run` may ask why at once.
+std::optional<uint32_t> kill_strays(const Control& control, std::atomic<uint32_t>* tally = nullptr);
 
 // Whether any of the node's threads is in its exit, or has a SIGKILL that it cannot act on.
 bool has_dying_programs(const Control& control);

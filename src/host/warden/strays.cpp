@@ -42,7 +42,7 @@ bool is_relay(int process) {
 
 }  // namespace
 
-std::optional<uint32_t> kill_strays(const Control& control) {
+std::optional<uint32_t> kill_strays(const Control& control, std::atomic<uint32_t>* tally) {
   if (!control.ready) return 0;
   struct stat pid_namespace{};
   if (fstatat(control.node_proc, "1/ns/pid", &pid_namespace, 0) != 0) return std::nullopt;
@@ -56,6 +56,7 @@ std::optional<uint32_t> kill_strays(const Control& control) {
     const os::Fd process(openat(control.node_proc, ShortPath(pid).c_str(), O_RDONLY | O_CLOEXEC));
     if (!process && errno != ENOENT) return std::nullopt;
     if (!process || is_relay(process.get())) continue;
+    if (tally != nullptr) ++*tally;
     os::send_signal(process.get(), SIGKILL);
     ++running;
   }

@@ -91,8 +91,7 @@ class LeaseKeeper {
 
   // For frozen programs. The fence is off afterwards.
   void end_strays() {
-    std::optional<uint32_t> strays = kill_strays(control_);
-    control_.strays_killed += strays.value_or(0);
+    std::optional<uint32_t> strays = kill_strays(control_, &control_.strays_killed);
     if (strays != 0 && control_.fence_at.load() == kNever) set_fence(clock_.now() + control_.freeze_ahead);
     for (; strays != 0; strays = kill_strays(control_)) usleep(1000);  // bounded by the fence
     set_fence(kNever);

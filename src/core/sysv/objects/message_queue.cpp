@@ -237,7 +237,7 @@ std::optional<Ticket> MessageQueue::first_receiver(int64_t type, const StepConte
         first = at->second;
       } else {
         KS_PROBE("sysv: a message passes a receiver over");
-        waiting.note_turn(context.step.moment);
+        waiting.note_turn(context.step.wall);
       }
     }
   }

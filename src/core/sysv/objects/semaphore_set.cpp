@@ -368,7 +368,7 @@ void SemaphoreSet::try_line(Line line, const StepContext& context) {
 bool SemaphoreSet::try_sleeper(Ticket ticket, const StepContext& context) {
   Sleeper& tried = sleeper(ticket);
   if (!available(tried, context)) {
-    tried.note_turn(context.step.moment);
+    tried.note_turn(context.step.wall);
     leave_convoy(ticket);
     return false;
   }

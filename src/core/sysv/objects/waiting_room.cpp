@@ -25,7 +25,7 @@ void WaitingRoom::update(const Origin& from, const Update& update, const StepCon
         KS_PROBE("sysv: a claim comes too late");
         return;
       }
-      if (update.dead_for && !was_served_alive(asked, *update.dead_for, context.step.moment))
+      if (update.dead_for && !was_served_alive(asked, *update.dead_for, context.step.wall))
         return withdraw(ticket, context);
       asked.stage = Stage::Claimed;
       return on_claim(ticket, context);
@@ -50,11 +50,10 @@ void WaitingRoom::update(const Origin& from, const Update& update, const StepCon
   }
 }
 
-// The claim's trip makes the death seem later, so a sleeper keeps what was surely its own. Another head's
-// clock tells nothing, and then leaving the offer is what loses no message.
-bool WaitingRoom::was_served_alive(const Sleeper& sleeper, Duration dead_for, const Moment& now) {
-  return sleeper.served_at && sleeper.served_at->epoch == now.epoch &&
-         sleeper.served_at->time <= now.time - dead_for;
+// The claim's trip makes the death seem later, so a sleeper keeps what was surely its own. It takes the wall
+// clock, since the head may have moved meanwhile. Only then does it matter whether two clocks agree.
+bool WaitingRoom::was_served_alive(const Sleeper& sleeper, Duration dead_for, WallTime now) {
+  return sleeper.served_at && *sleeper.served_at <= now - dead_for;
 }
 
 void WaitingRoom::withdraw(Ticket ticket, const StepContext& context) {
@@ -228,7 +227,7 @@ Ticket WaitingRoom::add_sleeper(Call call, const StepContext& context) {
 void WaitingRoom::make_offer(Sleeper& sleeper, Firmness firmness, const StepContext& context, Bytes message) {
   const bool firm = firmness == Firmness::Firm;
   sleeper.stage = Stage::Offered;
-  sleeper.note_turn(context.step.moment);
+  sleeper.note_turn(context.step.wall);
   sleeper.offer = {
       {context.step.map_version, next_ticket()}, firm, sleeper.counted, firmness == Firmness::Assured};
   Offer sent = sleeper.offer;

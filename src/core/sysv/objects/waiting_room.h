@@ -56,9 +56,9 @@ class WaitingRoom {
     Epoch sleep_epoch = 0;
     std::optional<Moment> alive_at;  // its node's latest word, if it came when the sleeper was next in line
     std::optional<Moment> probed_at;
-    std::optional<Moment> served_at;  // its first offer or passing over, since it was last in line
+    std::optional<WallTime> served_at;  // its first offer or passing over, since it was last in line
 
-    void note_turn(const Moment& now) {
+    void note_turn(WallTime now) {
       sleep = 0;
       served_at = served_at.value_or(now);
     }
@@ -127,7 +127,7 @@ class WaitingRoom {
 
   static bool is_reachable(const Sleeper& sleeper, const StepContext& context);
   std::vector<Ticket> tickets_of(const Origin& origin) const;
-  static bool was_served_alive(const Sleeper& sleeper, Duration dead_for, const Moment& now);
+  static bool was_served_alive(const Sleeper& sleeper, Duration dead_for, WallTime now);
   void withdraw(Ticket ticket, const StepContext& context);
   void time_out(Ticket ticket, const StepContext& context);
   void take_firm_offers(const Origin& origin, const StepContext& context);
