@@ -752,3 +752,5 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A killed receiver's message is in neither its queue nor its segment](bugs/killed-receiver-skips-segment.md)
 - [Polling for a key file flooded stderr](bugs/missing-key-file-floods.md)
 - [A restored segment became its first reader's](bugs/restored-segment-changes-maker.md)
+- [A stray program was killed with no message](bugs/stray-dies-unexplained.md)
+- [What claims and stricter proofs cost](measurements/cost-of-the-claims.md)
