@@ -181,3 +181,13 @@ def test_a_crashed_nodes_worker_is_gone_only_after_its_undo(folder):
         finally:
             os.kill(runner, signal.SIGCONT)
         assert watcher.stdout.read() == "0\n"
+
+
+def test_a_worker_that_is_signalling_its_crashed_master_ends(folder):
+    with SpreadCluster(nodes=4) as cluster:
+        job = cluster.start_job(master("""
+            say(start_ready("semop(libc.semget(5, 1, 0o1600), 1, 0x1000); [(ready(), time.sleep(.1)) for _ in range(999)]")); pause()
+        """), "--nodes", "node3")
+        int(job.stdout.readline())
+        cluster.drill("crash", 0)
+        cluster.run(1, master("semop(libc.semget(5, 1, 0), 0)"), timeout=30)

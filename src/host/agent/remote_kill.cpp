@@ -41,6 +41,7 @@ void RemoteKill::send(const programs::Signal& signal, std::function<void(int)> d
 }
 
 void RemoteKill::say_gone(std::function<void(int)> done) {
+  done(programs::kSignalMissed);  // the sender may be one of the orphans, so its end must not wait for this
   orphans_.when_gone([done = std::move(done)] { done(ESRCH); });
 }
 

@@ -318,8 +318,17 @@ void Dispatcher::send_signal(Thread& thread, const Frame& frame) {
   if (!route_signal_) return finish(thread, -ESRCH);
   const Signal signal = signal_of(thread, frame);
   thread.call->inert = signal.number == 0;
+  const auto done = [self = std::weak_ptr(self_), host_tid = thread.host_tid, serial = thread.call->serial,
+                     answer = finish_later(thread)](int error) {
+    if (error != kSignalMissed) return answer(error);
+    const auto dispatcher = self.lock();
+    Thread* sender = dispatcher ? (*dispatcher)->thread_table_.find_by_host_tid(host_tid) : nullptr;
+    if (sender == nullptr || !sender->call || sender->call->serial != serial) return;
+    sender->call->inert = true;
+    (*dispatcher)->woken_.push_back(host_tid);
+  };
   // A signal can carry news of a death, like any call.
-  caller_.when_settled([route = route_signal_, signal, done = finish_later(thread)] { route(signal, done); });
+  caller_.when_settled([route = route_signal_, signal, done] { route(signal, done); });
 }
 
 std::function<void(int)> Dispatcher::finish_later(const Thread& thread, int64_t success) {

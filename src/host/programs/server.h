@@ -91,7 +91,9 @@ struct Signal {
   KS_FIELDS(target, number, queued, value, sender, real_uid, effective_uid, cap_kill, mirror, finds_node)
 };
 
-// Takes a signal to its target's node, and calls `done` exactly once with 0 or an errno.
+// Takes a signal to its target's node, and calls `done` exactly once with 0 or an errno. Before that it may
+// pass kSignalMissed, if the signal has had no effect but its ESRCH must wait.
+inline constexpr int kSignalMissed = -1;
 using SignalRouter = std::function<void(const Signal&, std::function<void(int error)> done)>;
 
 // Finds the cluster's number for a device that a thread has met, and calls `done` with 0 or an errno.
