@@ -754,3 +754,4 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A restored segment became its first reader's](bugs/restored-segment-changes-maker.md)
 - [A stray program was killed with no message](bugs/stray-dies-unexplained.md)
 - [What claims and stricter proofs cost](measurements/cost-of-the-claims.md)
+- [A spread worker that signalled its crashed master never ended](bugs/orphan-kill-deadlocks.md)
