@@ -11,3 +11,5 @@ A model tester found this in 0.6.0.
 **Test.** `test_a_freeze_starts_no_process_for_a_sleeping_call` in tests/guards/test_crowds.py.
 
 **Cost, and what is left.** One more read of /proc for each thread, while the programs are frozen.
+
+**A later race.** `test_a_freeze_starts_no_process_for_a_sleeping_call` failed once on busy cores. By our reading, the freeze had woken a sleeper that had no core yet, so `/proc` showed it as running and not in its call. The sweeper now waits up to 200 ms in all for such threads.

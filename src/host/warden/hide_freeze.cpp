@@ -35,6 +35,7 @@ constexpr int kCallStop = SIGTRAP | 0x80;
 
 // A sweeper that takes no step in this time is stuck, as on one that waits for a page inside a call.
 constexpr auto kSweeperPatience = 20ms;
+constexpr int kMostNaps = 200;  // of 1 ms, for all the threads that wait for a core
 
 // For finishers to attach, which an exec can hold up, and for tracers, which their users can stop.
 constexpr auto kAttachPatience = 250ms;
@@ -187,9 +188,11 @@ bool seize(pid_t thread) {
 }
 
 // Such a thread would not stop until its call had ended, and the shim deals with whatever that returns.
-bool is_in_keyspans_call(pid_t thread) {
-  bool found = false;
+// Gives nothing for one that the freeze has woken, and that has yet to get a core.
+std::optional<bool> is_in_keyspans_call(pid_t thread) {
+  std::optional<bool> found = false;
   for_each_line(AT_FDCWD, ShortPath("/proc/", thread, "/syscall").c_str(), [&](std::string_view line) {
+    if (line.starts_with("running")) return found.reset();
     const auto take = [&](int base) {
       uint64_t number = 0;
       std::from_chars(line.begin(), line.end(), number, base);
@@ -208,9 +211,12 @@ bool is_in_keyspans_call(pid_t thread) {
 void sweep(Threads& threads, std::atomic<uint32_t>& steps) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   size_t held = 0;
+  int naps = 0;
   threads.for_each([&](pid_t thread) {
-    ++steps;
-    if (is_in_keyspans_call(thread) || !seize(thread)) return threads.remove(thread);
+    std::optional<bool> is_calling;
+    for (++steps; !(is_calling = is_in_keyspans_call(thread)) && naps < kMostNaps; ++steps, ++naps)
+      usleep(1000);
+    if (is_calling.value_or(false) || !seize(thread)) return threads.remove(thread);
     ++held;
   });
   int status = 0;
