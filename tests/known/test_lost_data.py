@@ -8,10 +8,10 @@ import time
 from pathlib import Path
 
 import pytest
-from localcluster import eventually
-from stage import PROGRAMS, answers, stage
+from localcluster import LocalCluster, eventually
+from stage import PROGRAMS, PYTHON, answers, stage
 from support import comes_true
-from test_ends import HOLD, SUSPECTED, VICTIM
+from test_ends import HOLD, VICTIM
 from test_escapes import FUSE, with_fuse
 from test_known_issues import known
 from test_leaving import agent_pid
@@ -61,27 +61,28 @@ def test_a_receiver_that_is_killed_while_its_node_sends_late_takes_no_later_mess
         assert world.observer(f"queued({queue})") == 1
 
 
-@known("killed-receiver-takes-message", is_race=True)
-@pytest.mark.parametrize("before", ["signalled", "passed over"])
-def test_a_receiver_whose_process_exits_during_a_cut_takes_no_later_message(tmp_path, before):
-    with stage(tmp_path) as world:
-        queue, victim, number = world.queue(lambda chain: VICTIM not in chain), world.victim, int(signal.SIGUSR1)
-        victim(f"libc.signal({number}, libc.getpid), in_thread(lambda: msgrcv({queue}))")
-        world.settle(victim)
-        if before == "passed over":
-            with world.slow(2 * SUSPECTED):
-                time.sleep(SUSPECTED)
-                world.observer(f"msgsnd({queue}), msgrcv({queue}, NOWAIT)")
-            time.sleep(4)  # until its node is trusted again
-        with world.slow(1):
-            if before == "signalled":
-                victim(f"libc.pthread_kill(ctypes.c_ulong(threading.enumerate()[-1].ident), {number})")
-            time.sleep(0.1)
-            victim.begin("os._exit(0)")
-            time.sleep(0.6)
-            world.observer(f"msgsnd({queue})")
-        victim.result()
-        assert world.observer(f"queued({queue})") == 1
+@known("killed-receiver-skips-segment", is_race=True)
+def test_a_killed_receivers_message_is_in_its_queue_or_in_its_segment():
+    script = """
+import ctypes, itertools, os, time
+libc, Message = ctypes.CDLL(None), ctypes.c_long * 2
+libc.shmat.restype = ctypes.c_long
+own, shared = Message(1, 0), Message.from_address(libc.shmat(libc.shmget(0, 4096, 0o600), None, 0))
+for _ in range(40):
+    queue, shared[1] = libc.msgget(0, 0o600), 0
+    if (child := os.fork()) == 0:
+        for own[1] in itertools.count(1):  # the queue is never empty
+            libc.msgsnd(queue, own, 8, 0)
+            if own[1] > 1:
+                libc.msgrcv(queue, shared, 8, None, 0)
+    while shared[1] < 3:
+        time.sleep(0.002)
+    os.kill(child, 9), os.wait()
+    libc.msgrcv(queue, own, 8, None, 0)
+    print(own[1] - shared[1])
+"""
+    with LocalCluster(3) as cluster:
+        assert set(cluster.run(1, [*PYTHON, script]).stdout.split()) == {"1"}
 
 
 @known("cut-holders-write-lands-late")

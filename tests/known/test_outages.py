@@ -1,15 +1,12 @@
 """Open bugs that hold up programs or commands. Each test states what should hold, and is expected to fail."""
 
-import json
 import os
 import shutil
 import tempfile
-import time
 
 from localcluster import LocalCluster, eventually, run_checked
-from stage import PYTHON, answers, heavy, stage
+from stage import PYTHON, heavy
 from support import PATIENCE, PIPES, comes_true, configured, in_network, read_line
-from test_ends import SUSPECTED, VICTIM
 from test_known_issues import known
 
 COUNCIL = "127.1.0.150,127.1.0.151,127.1.0.152"
@@ -23,34 +20,6 @@ print(os.preadv(file, [part], 0), flush=True)
 while os.preadv(file, [part], 0):
     time.sleep(0.001)
 """
-
-
-@known("look-holds-waker", is_race=True)
-def test_a_post_passes_over_a_suspected_sleeper_that_nobody_has_looked_at(tmp_path):
-    with stage(tmp_path) as world:
-        id, seen = world.set(0, 0), world.spawn(0)
-        for sleeper, number in (world.victim, 0), (seen, 1), (world.spawn(1), 0):
-            sleeper.begin(f"semop({id}, ({number}, -1, 0))")
-            world.settle(sleeper)
-        eventually(lambda: world.observer(f"state({seen.pid})") == "S")
-        world.machines.drill("cut", VICTIM)
-        time.sleep(SUSPECTED)
-        world.observer.begin(f"semop({id}, (0, 1, 0))")
-        assert answers(world.observer, 3)
-
-
-@known("quick-stop-reports-stall", is_race=True)
-def test_a_stop_beside_a_node_that_is_draining_succeeds(agents):
-    everyone = range(150, 153)
-    for byte in everyone:
-        agents.start(byte, COUNCIL)
-    agents.await_service(*everyone)
-    agents.keyspan(152, "run", "--", "sh", "-c", "sleep 600 >/dev/null 2>&1 &")
-    agents.keyspan(152, "drain", "--no-wait")
-    eventually(lambda: sum(node["copies"] > 0 for node in json.loads(agents.keyspan(150, "status", "--json").stdout)["nodes"]) == 2)
-    time.sleep(3)
-    agents.running[151].terminate()
-    assert agents.running[151].wait(3 * PATIENCE) == 0
 
 
 @heavy

@@ -52,6 +52,26 @@ def test_a_signal_before_a_stop_interrupts_only_the_thread_that_handles_it():
         assert int(cluster.run(2, [PROGRAMS / "listeners"]).stdout) == 0
 
 
+@known("attach-steals-mains-signal", is_race=True)
+def test_a_first_thread_that_attaches_passes_no_signal_to_a_listener():
+    script = """
+import ctypes, signal, threading
+libc, ticks = ctypes.CDLL(None), []
+libc.shmat.restype = ctypes.POINTER(ctypes.c_char)
+segment, queue = libc.shmget(0, 4096, 0o600), libc.msgget(0, 0o600)
+listener = threading.Thread(target=libc.msgrcv, args=[queue, ctypes.create_string_buffer(16), 8, None, 0], daemon=True)
+listener.start()
+signal.signal(signal.SIGALRM, lambda *_: ticks.append(1))
+for count in range(40):
+    signal.setitimer(signal.ITIMER_REAL, 0.03)
+    while len(ticks) == count:
+        libc.shmdt(libc.shmat(segment, None, 0))
+print("sleeps" if listener.is_alive() else "failed")
+"""
+    with LocalCluster(3) as cluster:
+        assert cluster.run(0, [*PYTHON, script]).stdout == "sleeps\n"
+
+
 @known("thaw-hides-brief-stop", is_race=True)
 def test_a_brief_stop_just_after_a_thaw_interrupts_a_semop(tmp_path):
     with stage(tmp_path, settings="") as world:
@@ -69,6 +89,29 @@ def test_a_brief_stop_just_after_a_thaw_interrupts_a_semop(tmp_path):
             sleeper.signal(signal.SIGCONT)
         cluster.drill("resume", VICTIM)
         assert answers(sleeper, 3) and sleeper.result() == "EINTR"
+
+
+@known("blocked-senders-get-enomem", is_race=True)
+def test_senders_to_a_full_queue_block_though_their_texts_exceed_the_quota():
+    script = """$queue = msgget(0, 0600); shmget(0, 64 << 20, 0600) // die;
+        for (1..200) {
+            unless (fork) { msgsnd($queue, pack('q x8192', 1), 0); print 'ENOMEM ' if $!{ENOMEM}; exit }
+            select undef, undef, undef, 0.01;
+        }
+        msgctl($queue, 0, 0); 1 while wait > 0"""  # IPC_RMID
+    with LocalCluster(3) as cluster:
+        cluster.keyspan("space", "create", "job", "--memory", "65M")
+        assert cluster.keyspan("run", "--node", 1, "--space", "job", "--", "perl", "-e", script).stdout == ""
+
+
+@known("early-child-loses-terminal", is_race=True)
+def test_a_child_keeps_the_terminal_when_its_parent_leads_their_group():
+    script = """pipe(R, W); unless (fork) { close W; <R>; print tcgetpgrp(0) == getpgrp ? 'kept' : 'lost'; exit }
+        setpgrp; sleep 1; close W; wait"""
+    with LocalCluster(1) as cluster:
+        job = ["bash", "-mc", '"$@"; true', "bash", *cluster.command(0, ["perl", "-MPOSIX", "-e", script])]
+        on_terminal = [*PYTHON, "import pty, sys; pty.spawn(sys.argv[1:])", *job]
+        assert run_checked(on_terminal, stdin=subprocess.DEVNULL).stdout == "kept"
 
 
 @known("maps-inode-not-id")
@@ -102,6 +145,36 @@ def test_the_monotonic_clock_does_not_jump_at_a_spread_exec(tmp_path):
             return not done.stderr and done.stdout  # a worker that stays says so
 
         assert abs(float(eventually(jump))) < 3600
+
+
+@known("death-signal-differs", is_race=True)
+def test_a_spread_workers_death_signal_spares_its_child(tmp_path):
+    (tmp_path / "worker").symlink_to(sys.executable)
+    worker = """
+import ctypes, os, signal, sys, time
+if os.fork() == 0:
+    time.sleep(2)
+    sys.exit("the child lives")
+ctypes.CDLL(None).prctl(1, signal.SIGKILL)  # PR_SET_PDEATHSIG
+print(flush=True)
+time.sleep(30)
+"""
+    master = f"import subprocess; subprocess.Popen(['./worker', '-c', {worker!r}], stdout=subprocess.PIPE).stdout.readline()"
+    job = ["sh", "-c", '"$@" 2>&1 | cat', "sh", *PYTHON, master]
+    with LocalCluster(2) as cluster:
+        done = cluster.keyspan("run", "--node", 0, "--spread", "worker", "--nodes", "node1", "--", *job, cwd=tmp_path, stdin=subprocess.DEVNULL)
+    assert done.stdout == "the child lives\n"
+
+
+@known("spread-balanced-undo-stays")
+def test_a_worker_that_has_given_its_lock_back_is_spread():
+    master = """$set = semget(0, 1, 0600);
+        unless (fork) { semop($set, pack 's3', 0, $_, 0x1000) or die for 1, -1; exec 'cat', '/dev/shm/name' } wait"""
+    with LocalCluster(3) as cluster:
+        for node in 0, 1:
+            cluster.run(node, ["sh", "-c", f"printf node{node} >/dev/shm/name"])
+        done = cluster.keyspan("run", "--node", 0, "--spread", "cat", "--nodes", "node1", "--", "perl", "-e", master, stdin=subprocess.DEVNULL)
+    assert done.stdout == "node1"
 
 
 @known("outside-process-splits")
