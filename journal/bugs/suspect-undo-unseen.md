@@ -11,3 +11,5 @@ The promise check of 0.6.0 saw a harmless form, and the guarantee was narrowed t
 **Test.** `Council.NoNodeRunsProgramsUnawareOfASuspectThatIsExpelled`.
 
 **Cost, and what is left.** A lagging node delays an expulsion by up to half a lease and the time of suspicion, and its programs freeze until it has the map. A second crash within that time delays the first expulsion until its own. A suspicion now ends loans of keys. A node that itself reports its programs gone, as when its warden is killed, is still expelled with no suspicion first.
+
+**The tester's script** passed with this fix, and no longer reaches its check. Since fe4de809, ESRCH also waits for every node's word on spread workers. The script blocks TCP until it sees ESRCH, so the blocked node is now expelled first, and its worker dies with no answer.

@@ -266,3 +266,15 @@ def test_a_restarted_agent_keeps_no_files_of_its_old_spaces():
             cluster.drill("restart", 2)
         eventually(lambda: cluster.run(2, ["true"], check=False).returncode == 0, 300, what="the node to serve")
         assert not (cluster.directory / "node2/run/private/limits/job").exists()
+
+
+def test_senders_to_a_full_queue_block_though_their_texts_exceed_the_quota():
+    script = """$queue = msgget(0, 0600); shmget(0, 64 << 20, 0600) // die;
+        for (1..200) {
+            unless (fork) { msgsnd($queue, pack('q x8192', 1), 0); print 'ENOMEM ' if $!{ENOMEM}; exit }
+            select undef, undef, undef, 0.01;
+        }
+        msgctl($queue, 0, 0); 1 while wait > 0"""  # IPC_RMID
+    with LocalCluster(3) as cluster:
+        cluster.keyspan("space", "create", "job", "--memory", "65M")
+        assert cluster.keyspan("run", "--node", 1, "--space", "job", "--", "perl", "-e", script).stdout == ""

@@ -91,19 +91,6 @@ def test_a_brief_stop_just_after_a_thaw_interrupts_a_semop(tmp_path):
         assert answers(sleeper, 3) and sleeper.result() == "EINTR"
 
 
-@known("blocked-senders-get-enomem", is_race=True)
-def test_senders_to_a_full_queue_block_though_their_texts_exceed_the_quota():
-    script = """$queue = msgget(0, 0600); shmget(0, 64 << 20, 0600) // die;
-        for (1..200) {
-            unless (fork) { msgsnd($queue, pack('q x8192', 1), 0); print 'ENOMEM ' if $!{ENOMEM}; exit }
-            select undef, undef, undef, 0.01;
-        }
-        msgctl($queue, 0, 0); 1 while wait > 0"""  # IPC_RMID
-    with LocalCluster(3) as cluster:
-        cluster.keyspan("space", "create", "job", "--memory", "65M")
-        assert cluster.keyspan("run", "--node", 1, "--space", "job", "--", "perl", "-e", script).stdout == ""
-
-
 @known("early-child-loses-terminal", is_race=True)
 def test_a_child_keeps_the_terminal_when_its_parent_leads_their_group():
     script = """pipe(R, W); unless (fork) { close W; <R>; print tcgetpgrp(0) == getpgrp ? 'kept' : 'lost'; exit }

@@ -69,13 +69,14 @@ std::string fill_gap(std::span<char> segment, size_t offset, bool wants_saved, G
 // Only the kernel's EFAULT shows a lost page, and a file such as /dev/null reads nothing. So the pages pass
 // through a pipe of our own, which also keeps a stalled file from holding any.
 Gaps write_segment(std::span<char> segment, int file, bool wants_saved) {
-  std::array<int, 2> ends{};
-  os::must(pipe2(ends.data(), O_NONBLOCK), "cannot make a pipe");
-  const os::Fd out(ends[0]);
-  const os::Fd in(ends[1]);
   Gaps gaps;
   std::string bytes;
   for (size_t done = 0; done < segment.size(); done += bytes.size()) {
+    // A new one each time: on Linux 6.12 each write that fails uses up one of its 16 buffers.
+    std::array<int, 2> ends{};
+    os::must(pipe2(ends.data(), O_NONBLOCK), "cannot make a pipe");
+    const os::Fd out(ends[0]);
+    const os::Fd in(ends[1]);
     const size_t left = segment.size() - done;
     ssize_t size = write(in.get(), &segment[done], left);
     // A long write may fail for a later page than its first.

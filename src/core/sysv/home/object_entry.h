@@ -90,7 +90,8 @@ struct ObjectEntry {
     int64_t bytes = kBytesPerObject;
     if constexpr (Object::kKind != Kind::Segment) bytes += object.footprint();
     context.step.settle(object.header.account(), charged, removed ? 0 : bytes);
-    const uint64_t cost = Object::kKind == Kind::Queue ? bytes : quota_cost(Object::kKind, object.size());
+    uint64_t cost = quota_cost(Object::kKind, object.size());
+    if constexpr (Object::kKind == Kind::Queue) cost += object.stored_bytes();
     context.spaces.settle(object.header.space, counted, removed ? 0 : cost);
     if constexpr (kIsSet) {
       for (const auto& [user, lists] : object.semaphores().openers()) lists_charged.try_emplace(user);

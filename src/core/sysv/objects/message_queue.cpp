@@ -118,6 +118,10 @@ void MessageQueue::restore(int64_t type, const Bytes& text) {
   held_ = held_ + Load::of(text);
 }
 
+int64_t MessageQueue::stored_bytes() const {
+  return static_cast<int64_t>(held_.bytes + held_.messages * kBytesPerMessage);
+}
+
 int64_t MessageQueue::footprint() const {
   const Load all = held_ + reserved_ + waiting_;
   return static_cast<int64_t>(all.bytes + all.messages * kBytesPerMessage);

@@ -54,6 +54,7 @@ class MessageQueue final : public WaitingRoom {
 
   uint64_t size() const { return 0; }
   int64_t footprint() const;
+  int64_t stored_bytes() const;  // without the texts of sleeping senders, which no quota counts
   bool has_offers() const { return !deliveries_.empty(); }
   bool has_offered_room() const { return !woken_.empty(); }
 

@@ -22,12 +22,10 @@ class PageTables {
       total_ += tables_.insert(table).second ? kSize : 0;
   }
 
-  // A table that also serves a neighbour stays.
+  // A table that also serves a neighbour is forgotten too, since too high a count kills programs.
   void on_unmapped(uint64_t start, uint64_t end) {
-    const uint64_t first = (start + kReach - 1) / kReach;
-    if (first >= end / kReach) return;
     total_ -= bytes();
-    tables_.erase(tables_.lower_bound(first), tables_.lower_bound(end / kReach));
+    tables_.erase(tables_.lower_bound(start / kReach), tables_.lower_bound((end + kReach - 1) / kReach));
     total_ += bytes();
   }
 
