@@ -755,3 +755,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A stray program was killed with no message](bugs/stray-dies-unexplained.md)
 - [What claims and stricter proofs cost](measurements/cost-of-the-claims.md)
 - [A spread worker that signalled its crashed master never ended](bugs/orphan-kill-deadlocks.md)
+- [Senders to a full queue got ENOMEM in place of sleep](bugs/blocked-senders-get-enomem.md)
+- [Programs were killed for page tables that they no longer had](bugs/detached-tables-kill.md)
+- [On Linux 6.12 a dump ended at seven lost pages in a row](bugs/dump-stops-at-lost-pages.md)
+- [A node that refuses new connections is expelled without hearing so](bugs/knock-cuts-council.md)
