@@ -22,3 +22,9 @@ A claim behind any competing offer used to wait for all earlier offers, of every
 [Since fixed](handshakes-stall-a-crowd.md).
 
 **Reasoned and dropped.** A sender cannot be summoned before the offer that makes its room, or pass an earlier one in line: either lets a dead sender use room that was made after its death.
+
+## Since the claims
+
+[A claim](deaf-node-loses-messages.md) adds two hops, during which the message must keep its room. So 64 messages move at most 10,200 a second, and no implementation can carry the scenario's 12,000. Seed 1 moves 8,570 when it is behind, where it moved 13,050.
+
+The load was first cut to 7,200, or 84% of that, and a model tester rightly called it looser. It is now 7,900, which is 92%, as 12,000 was of 13,050. The stall and the deadline are unchanged, so the backlog has to drain with as little to spare. Seeds 1 to 40 pass, and seeds 1 to 10 all fail at 8,600.

@@ -71,9 +71,9 @@ class Scenario(Recording):
             self.cluster.drill("crash", node)
         self.up.remove(node)
 
-    def isolate(self, node, how):
+    def isolate(self, node, how, kind="isolate"):
         """Silences a node by calling `how`, and returns once the council has expelled it."""
-        with self.fault("isolate", node):
+        with self.fault(kind, node):
             how()
         self.up.remove(node)
         self.await_expulsion(node)

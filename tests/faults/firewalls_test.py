@@ -16,6 +16,10 @@ def block_tcp(run, packets):
     run_checked([*inside(run.cluster, "nft"), f"table ip wall {{ chain in {{ {chain} }}; }}"])
 
 
+def unblock_tcp(run):
+    run_checked([*inside(run.cluster, "nft"), "delete table ip wall"])
+
+
 @pytest.mark.parametrize("who", ["member", "leader"])
 def test_a_firewall_passes_only_udp_to_one_node(scenario, who):
     run = scenario()
@@ -30,7 +34,7 @@ def test_a_firewall_passes_only_udp_to_one_node(scenario, who):
         run.up.remove(victim)
         wait_for("an expulsion", expelled)
         assert run.leader() != victim
-        run_checked([*inside(run.cluster, "nft"), "delete table ip wall"])
+        unblock_tcp(run)
     run.rejoin(victim)
     assert expelled() == [victim]
     run.verdict(killed=[victim], lost_pages=0)

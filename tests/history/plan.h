@@ -19,8 +19,7 @@ inline constexpr int kWitnessAtRest = 100;  // above 0, so that a second undo is
 inline constexpr uint32_t kAllLocks = (1U << kLocks) - 1;
 
 inline constexpr int kTypes = 4;
-inline constexpr int kMessageBytes = 64;
-inline constexpr int kQueueCapacity = 16384 / kMessageBytes;
+inline constexpr uint32_t kQueueBytes = 16384;
 
 // Whether msgrcv with this msgtyp may take a message of this type.
 inline bool selects(long selector, long type) {
@@ -42,6 +41,7 @@ struct Plan {
   uint32_t workers_per_node = 6;  // every third one receives; the others lock, send and use pages
   uint32_t sets = 2000;
   uint32_t queues = 0;
+  uint32_t message_words = 8;
   uint32_t sample = 1;  // one set, queue and uncontended page in this many is recorded in full
   uint32_t gates = 0;   // further sets, each held by one node for as long as it lives
   uint32_t cold_pages = 0;
@@ -53,6 +53,9 @@ struct Plan {
   uint32_t workers() const { return nodes * workers_per_node; }
   uint32_t receivers_per_node() const { return workers_per_node / 3; }
   uint32_t mixers() const { return nodes * (workers_per_node - receivers_per_node()); }
+
+  uint32_t message_bytes() const { return message_words * 8; }
+  int queue_capacity() const { return static_cast<int>(kQueueBytes / message_bytes()); }
 
   uint32_t guarded_page(uint32_t set) const { return kBeaconPage + 1 + set; }
   uint32_t private_page(uint32_t worker) const { return guarded_page(sets) + worker; }

@@ -72,7 +72,7 @@ struct Tally {
 };
 
 struct Header {
-  static constexpr uint64_t kMagic = 0x3130'7473'6968'736b;
+  static constexpr uint64_t kMagic = 0x3230'7473'6968'736b;
 
   uint64_t magic = kMagic;
   Plan plan;

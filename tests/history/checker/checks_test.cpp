@@ -223,6 +223,26 @@ TEST_F(Checker, AMessageGoesToAReceiverOnADeadMachine) {
   rejects("went to a dead receiver");
 }
 
+TEST_F(Checker, AReceiverTakesAMessageThatItsMachineCannotHaveHeard) {
+  faults("0.1 deafen 1");
+  call(1, 5, kInFlight, Kind::Receive);
+  send(0, 150, 1);
+  rejects("went to a dead receiver");
+  faults("0.2 deafen 1");
+  accepts();
+}
+
+TEST_F(Checker, AReceiveThatBeganTooLateExplainsNoMessage) {
+  send(0, 50, 1);
+  call(1, 150, kInFlight, Kind::Receive);
+  for (const std::string kind : {"deafen", "isolate"}) {
+    faults("0.1 " + kind + " 1");
+    rejects("went to a dead receiver");
+    faults("0.2 " + kind + " 1");
+    accepts();
+  }
+}
+
 TEST_F(Checker, LostMessagesAreMatchedToTheReceiversThatCouldTakeThem) {
   faults("0.1 crash 1,2");
   call(1, 5, kInFlight, Kind::Receive, 0);

@@ -16,7 +16,7 @@ bool parse_time(absl::string_view text, Nanos& time) {
 }
 
 std::optional<Fault> parse(const std::vector<std::string>& words) {
-  static const std::set<std::string> kKinds{"crash", "isolate", "endanger", "disturb", "heal", "calm"};
+  static const std::set<std::string> kKinds{"crash", "isolate", "deafen", "endanger", "disturb", "heal", "calm"};
   if (words.size() < 2 || words.size() > 3 || !kKinds.contains(words[1])) return std::nullopt;
   Fault fault{.kind = words[1]};
   const std::vector<std::string> times = absl::StrSplit(words[0], absl::MaxSplits("..", 1));
@@ -26,7 +26,7 @@ std::optional<Fault> parse(const std::vector<std::string>& words) {
       if (!absl::SimpleAtoi(node, &fault.nodes.emplace_back())) return std::nullopt;
     }
   }
-  if (fault.end < fault.begin || (fault.is_fatal() && fault.nodes.empty())) return std::nullopt;
+  if (fault.end < fault.begin || (fault.ends_hearing() && fault.nodes.empty())) return std::nullopt;
   return fault;
 }
 
@@ -45,16 +45,22 @@ Faults::Faults(std::istream& log) {
   std::ranges::sort(faults_, {}, [](const Fault& fault) { return std::pair(fault.begin, !fault.is_calm()); });
 }
 
-Nanos Faults::death(uint32_t node, Nanos began) const {
+Nanos Faults::first(bool (Fault::*is_wanted)() const, uint32_t node, Nanos began) const {
   for (const Fault& fault : faults_) {
-    if (fault.is_fatal() && fault.names(node) && fault.end >= began) return fault.end;
+    if ((fault.*is_wanted)() && fault.names(node) && fault.end >= began) return fault.end;
   }
   return kNever;
 }
 
+Nanos Faults::death(uint32_t node, Nanos began) const { return first(&Fault::is_fatal, node, began); }
+
+Nanos Faults::end_of_hearing(uint32_t node, Nanos began) const {
+  return first(&Fault::ends_hearing, node, began);
+}
+
 const Fault* Faults::first_danger(uint32_t node, Nanos began) const {
   const auto first = std::ranges::find_if(faults_, [&](const Fault& fault) {
-    return (fault.is_fatal() || fault.kind == "endanger") && fault.names(node) && fault.end >= began;
+    return (fault.ends_hearing() || fault.kind == "endanger") && fault.names(node) && fault.end >= began;
   });
   return first == faults_.end() ? nullptr : &*first;
 }

@@ -21,6 +21,7 @@ struct Fault {
   bool is_calm() const { return kind == "calm"; }
   bool is_repair() const { return is_calm() || kind == "heal"; }
   bool is_fatal() const { return kind == "crash" || kind == "isolate"; }
+  bool ends_hearing() const { return is_fatal() || kind == "deafen"; }
   bool names(uint32_t node) const { return std::ranges::count(nodes, node) != 0; }
 };
 
@@ -34,6 +35,9 @@ class Faults {
   // From when a process that began on `node` at `began` can affect no other machine, or kNever.
   Nanos death(uint32_t node, Nanos began) const;
 
+  // From when no message's text can reach such a process's machine, or kNever.
+  Nanos end_of_hearing(uint32_t node, Nanos began) const;
+
   // The first fault that may have ended such a process, or null.
   const Fault* first_danger(uint32_t node, Nanos began) const;
   bool may_have_killed(uint32_t node, Nanos began) const { return first_danger(node, began) != nullptr; }
@@ -42,6 +46,8 @@ class Faults {
   Nanos longest_calm(Nanos from, Nanos to) const;
 
  private:
+  Nanos first(bool (Fault::*is_wanted)() const, uint32_t node, Nanos began) const;
+
   std::vector<Fault> faults_;
 };
 

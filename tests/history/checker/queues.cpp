@@ -19,9 +19,10 @@ struct Message {
   std::optional<EventId> receive;
 };
 
-// A receive whose process died in it. It accounts for one message sent before the death.
+// A receive whose process died in it. It accounts for one message whose text can have reached its machine, so
+// both calls must have begun while that machine could still hear.
 struct DeadReceiver {
-  Nanos death;
+  Nanos heard_until;
   int selector;
   std::optional<size_t> took;
 };
@@ -39,8 +40,9 @@ class Queue {
       if (record.error == 0) receives_.push_back(id);
       if (record.error == ENOMSG || record.error == EINTR) found_empty_.push_back(id);
     } else {
-      const Nanos death = history_.faults.death(process.header.node, process.header.began);
-      dead_.push_back({death + history_.assumed.skew, record.detail});
+      const Nanos heard_until =
+          history_.faults.end_of_hearing(process.header.node, process.header.began) + history_.assumed.skew;
+      if (order_[id].start <= heard_until) dead_.push_back({heard_until, record.detail});
     }
   }
 
@@ -81,7 +83,7 @@ class Queue {
     const Message& message = messages_[index];
     for (size_t i = 0; i < dead_.size(); ++i) {
       DeadReceiver& dead = dead_[i];
-      if (tried[i] || !selects(dead.selector, message.type) || order_[message.send].start > dead.death)
+      if (tried[i] || !selects(dead.selector, message.type) || order_[message.send].start > dead.heard_until)
         continue;
       tried[i] = true;
       if (!dead.took || place(*dead.took, tried)) {
@@ -188,7 +190,7 @@ class Queue {
     for (const EventId id : found_full_) {
       const auto most = (std::ranges::upper_bound(ins, order_[id].end) - ins.begin()) -
                         (std::ranges::lower_bound(outs, order_.gave_up_after(id)) - outs.begin());
-      if (most < kQueueCapacity)
+      if (most < history_.plan.queue_capacity())
         findings_.add("P3 refused or left asleep while there was room", order_.describe(id));
     }
   }

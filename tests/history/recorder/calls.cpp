@@ -27,16 +27,15 @@ int must(int result, const char* what) {
   return result;
 }
 
-struct Message {
-  long type = 0;
-  std::array<uint64_t, kMessageBytes / 8> words{};
+// As msgsnd takes it: the type, and then the text, whose first word is its name.
+using Message = std::vector<uint64_t>;
 
-  bool operator==(const Message&) const = default;
-};
-
-Message make_message(uint64_t name, uint32_t queue, long type) {
-  Message message{.type = type, .words = {name, fingerprint(name + uint64_t{queue} * kTypes + type)}};
-  for (size_t i = 2; i < message.words.size(); ++i) message.words[i] = fingerprint(message.words[i - 1]);
+Message make_message(const Plan& plan, uint64_t name, uint32_t queue, uint64_t type) {
+  Message message(1 + plan.message_words);
+  message[0] = type;
+  message[1] = name;
+  message[2] = fingerprint(name + uint64_t{queue} * kTypes + type);
+  for (size_t i = 3; i < message.size(); ++i) message[i] = fingerprint(message[i - 1]);
   return message;
 }
 
@@ -162,14 +161,14 @@ void Calls::release(uint32_t set, uint32_t locks) {
 
 void Calls::send(uint32_t queue, int type, uint8_t patience) {
   const uint64_t name = uint64_t{header_.id()} << 32 | ++last_sent_;
-  const Message message = make_message(name, queue, type);
+  const Message message = make_message(plan_, name, queue, type);
   const int id = queue_id(queue);
   Record& record = journal_.begin({.value = name,
                                    .object = queue,
                                    .detail = static_cast<int16_t>(type),
                                    .flags = static_cast<uint8_t>(patience | watched_if(plan_.sampled(queue))),
                                    .kind = Kind::Send});
-  const int error = error_of(msgsnd(id, &message, kMessageBytes, patience == kNoWait ? IPC_NOWAIT : 0));
+  const int error = error_of(msgsnd(id, message.data(), plan_.message_bytes(), patience == kNoWait ? IPC_NOWAIT : 0));
   if (error == 0) ++header_.sends;
   if (error == 0 && !record.watched()) add(header_.sent, name);
   journal_.end(record, error);
@@ -177,25 +176,26 @@ void Calls::send(uint32_t queue, int type, uint8_t patience) {
 
 bool Calls::receive(uint32_t queue, int selector, uint8_t patience) {
   const int id = queue_id(queue);
-  Message message;
+  Message message(1 + plan_.message_words);
   Record& record = journal_.begin({.object = queue,
                                    .detail = static_cast<int16_t>(selector),
                                    .flags = static_cast<uint8_t>(patience | watched_if(plan_.sampled(queue))),
                                    .kind = Kind::Receive});
-  const ssize_t size = msgrcv(id, &message, kMessageBytes, selector, patience == kNoWait ? IPC_NOWAIT : 0);
+  const ssize_t size = msgrcv(id, message.data(), plan_.message_bytes(), selector, patience == kNoWait ? IPC_NOWAIT : 0);
   const int error = error_of(size);
-  const uint64_t name = message.words[0];
+  const auto type = static_cast<long>(message[0]);
+  const uint64_t name = message[1];
   record.value = name;
-  record.extra = message.type;
+  record.extra = type;
   if (error == 0 && !record.watched()) add(header_.received, name);
   journal_.end(record, error);
   if (error != 0) return false;
 
-  if (size != kMessageBytes || message != make_message(name, queue, message.type) ||
-      !selects(selector, message.type)) {
-    journal_.complain(Complaint::DamagedMessage, queue, name, message.type);
+  if (size != plan_.message_bytes() || message != make_message(plan_, name, queue, type) ||
+      !selects(selector, type)) {
+    journal_.complain(Complaint::DamagedMessage, queue, name, type);
   }
-  uint64_t& last = last_received_[{name >> 32, queue, message.type}];
+  uint64_t& last = last_received_[{name >> 32, queue, type}];
   if (name <= last) journal_.complain(Complaint::Reordered, queue, name, last);
   last = name;
   return true;

@@ -116,6 +116,8 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--sets", plan.sets)->check(CLI::Range(1, 30000));
   app.add_option("--queues", plan.queues, "0: one for two receivers, 300 at most")
       ->check(CLI::Range(0, 30000));
+  app.add_option("--message-words", plan.message_words, "Of 8 bytes, in each message")
+      ->check(CLI::Range(2, 1024));
   app.add_option("--sample", plan.sample, "Record one object in this many")->check(CLI::PositiveNumber);
   app.add_option("--holders", load.holders, "Nodes that each hold a set with SEM_UNDO throughout")
       ->delimiter(',');

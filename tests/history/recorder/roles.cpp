@@ -163,7 +163,7 @@ class Player {
     const auto mine = [&](uint32_t count) { return share_of(plan_, index_, count); };
     for (const uint32_t set : mine(plan_.sets + plan_.gates)) calls_.inspect(set, 0);
     for (const uint32_t queue : mine(plan_.queues)) {
-      for (int left = 0; left <= kQueueCapacity && calls_.receive(queue, 0, kNoWait);) ++left;
+      for (int left = 0; left <= plan_.queue_capacity() && calls_.receive(queue, 0, kNoWait);) ++left;
     }
     for (const uint32_t key : mine(kRacedKeys)) calls_.find(key);
     for (const uint32_t page : mine(plan_.pages())) {

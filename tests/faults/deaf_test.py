@@ -1,0 +1,39 @@
+"""A node's requests arrive, but the answers do not. Its receivers must take no message with them."""
+
+import pytest
+from cuts_test import others
+from firewalls_test import address, block_tcp, unblock_tcp
+from random_test import play
+from recording import FIRST_SET_KEY, ask
+
+SMALL, LARGE = 8, 512  # words; a large text travels only by TCP
+
+
+def busy_queues(scenario, words, **options):
+    """Receivers pause, so that they usually find a message waiting."""
+    return scenario(message_words=words, workers=9, receiver_pause_ms=100, **options)
+
+
+@pytest.mark.parametrize("words", [SMALL, LARGE], ids=["small", "large"])
+def test_a_node_receives_nothing(scenario, words):
+    run = busy_queues(scenario, words)
+    run.isolate(4, lambda: run.cluster.drill("cut", others(run, 4), "--one-way"), kind="deafen")
+    run.heal()
+    run.rejoin(4)
+    run.verdict(killed=[4], lost_pages=0)
+
+
+def test_a_node_receives_no_tcp(scenario):
+    """It has no copy of the queue, so the others go on sending."""
+    run = busy_queues(scenario, LARGE, queues=1, page_load=0)
+    (chain,) = (found["chain"] for found in ask(run.cluster, 0, "objects")["objects"]
+                if found["kind"] == "queue" and found["key"] == FIRST_SET_KEY)
+    victim = max(node for node in run.up if f"node{node}" not in chain)
+    run.isolate(victim, lambda: block_tcp(run, f"ip daddr {address(run, victim)}"), kind="deafen")
+    unblock_tcp(run)
+    run.rejoin(victim)
+    run.verdict(killed=[victim], lost_pages=0)
+
+
+def test_random_faults_beside_large_messages(scenario):
+    play(scenario(message_words=LARGE))
