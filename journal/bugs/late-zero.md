@@ -13,4 +13,4 @@ A call asks before it sleeps if there can be such a state: it waits for zero bes
 have both signs, or a counted sleeper is ahead of it. Those calls take a round trip more to fall asleep.
 
 ## Tests
-`Witnesses.AWaitForZeroThatFollowsAnEndMissesTheZeroThatItPassedThrough` and `Witnesses.ATakeThatFollowsTwoEndsMissesTheUnitBetweenThem`.
+`Suspects.AWaitForZeroThatFollowsAnEndMissesTheZeroThatItPassedThrough` and `Suspects.ATakeThatFollowsTwoEndsMissesTheUnitBetweenThem`.

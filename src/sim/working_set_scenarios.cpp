@@ -287,7 +287,7 @@ void large_result_is_safe_at_its_release(Simulation& sim) {
 Task sweep_in_bands(Job& s, Process& process, int32_t set, int rounds) {
   for (int turn = 0; turn < 4 * rounds; ++turn) {
     for (PageIndex page = turn % 4; page < 256; page += 4)
-      co_await s.write(process, page, page + 1, 0, rounds);
+      co_await s.write(process, page, page + 1, 0, turn / 4 + 1);
     co_await process.call(operate(set, op(0, 1)));
     co_await process.sleep(1ms);
   }

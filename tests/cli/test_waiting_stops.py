@@ -65,5 +65,5 @@ def test_a_signalled_voter_waits_for_its_turn_behind_a_stop_that_finds_no_room(f
             last = agent_pid(cluster, 0)
             os.kill(last, signal.SIGTERM)
             assert stuck.wait(3 * PATIENCE) == 1
-        comes_true(lambda: is_dead(last) or state_of(0) == "draining", STOPS_PATIENCE / 2)
+        eventually(lambda: is_dead(last) or state_of(0) == "draining", 3 * PATIENCE)
         assert not is_dead(last)

@@ -110,15 +110,12 @@ static int prepare(void) {
   return fd;
 }
 
-// Prints how many transfers lost data while another node kept taking the page. Each gives a dot on stderr.
+// Prints how many transfers lost data while another node kept taking the page.
 static void contend(void) {
   const int fd = prepare();
   while (((volatile char*)memory)[kPage - 1] == 0) usleep(1000);
   int lost = 0;
-  for (int round = 0; round < kRounds; round++) {
-    lost += !transfer(fd, memory);
-    fputc('.', stderr);
-  }
+  for (int round = 0; round < kRounds; round++) lost += !transfer(fd, memory);
   printf("%d\n", lost);
 }
 

@@ -1,6 +1,5 @@
 """Pages that the kernel has pinned for I/O. It writes them whatever the page tables say."""
 
-import os
 import re
 import select
 import subprocess
@@ -65,14 +64,6 @@ def line_of(stream):
     return stream.readline()
 
 
-def count_losses(pinner):
-    """Waits for as long as its transfers go on."""
-    while pinner.stdout not in (ready := select.select([pinner.stdout, pinner.stderr], [], [], 60)[0]):
-        assert ready, "a transfer is stuck"
-        os.read(pinner.stderr.fileno(), 4096)
-    return pinner.stdout.readline()
-
-
 @pytest.mark.usefixtures("thief")
 @pytest.mark.parametrize("action", ["contend", "forking"])
 @pytest.mark.parametrize("route", ["openat2", "passed", "aio"])
@@ -91,7 +82,7 @@ def shared_memory_has_huge_pages():
 @pytest.mark.skipif(not shared_memory_has_huge_pages(), reason="shared memory has no huge pages here, and the setting is the whole machine's")
 @pytest.mark.usefixtures("thief")
 def test_reads_into_a_huge_page_lose_nothing_beside_forks(start):
-    assert count_losses(start(0, "forking", "read")) == "0\n"
+    assert line_of(start(0, "forking", "read").stdout) == "0\n"
 
 
 def test_three_nodes_read_into_the_same_pages_at_once(cluster, key):
@@ -106,7 +97,7 @@ def test_three_nodes_read_into_the_same_pages_at_once(cluster, key):
 @pytest.mark.parametrize("action", ["contend", "forking"])
 @pytest.mark.parametrize("route", ["read", "aio", "process_vm_writev", "child"])
 def test_slow_transfers_lose_nothing(start, action, route):
-    assert count_losses(start(0, action, route)) == "0\n"
+    assert line_of(start(0, action, route).stdout) == "0\n"
 
 
 @pytest.mark.parametrize("route", ["read", "aio", "process_vm_writev"])

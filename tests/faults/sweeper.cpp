@@ -5,6 +5,7 @@
 //
 // It prints a wrong value and ends with status 1. sweeps_test.py reads the ledger to judge the lost pages.
 
+#include <sys/resource.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
 #include <sys/wait.h>
@@ -16,6 +17,7 @@
 #include <map>
 #include <random>
 #include <string>
+#include <utility>
 
 #include "ledger.h"
 
@@ -35,6 +37,7 @@ struct Seat {
   std::atomic<uint64_t> last_length;
   std::atomic<uint64_t> accesses;
   std::atomic<uint64_t> lock;  // that it holds or asks for, plus one
+  std::atomic<uint64_t> proven_loops;
 };
 
 struct Ledger {
@@ -99,15 +102,34 @@ void released(uint64_t length) {
   seat->last_length = length;
 }
 
-void update_run(uint64_t length, Access access) {
+// Beside a handler that jumps, no loop is proven. So a child with none stores to each page's second word.
+void store_in_a_proven_loop(uint64_t first, uint64_t end) {
+  const bool rewrites = std::all_of(&ledger->pages[first], &ledger->pages[end],
+                                    [](const Tally& page) { return page.done != 0; });
+  seat->end = end;
+  const pid_t child = fork();
+  if (child == 0) {
+    std::signal(SIGBUS, [](int) { _exit(2); });
+    uint64_t* const last = &words[end * kWords];
+    for (uint64_t* page = &words[first * kWords]; page != last; page += kWords) page[1] = first;
+    _exit(0);
+  }
+  int status = 0;
+  rusage used{};
+  must(child > 0 && wait4(child, &status, 0, &used) == child, "fork");
+  if (rewrites && status == 0 && std::cmp_less(used.ru_nvcsw, (end - first) / 2)) ++seat->proven_loops;
+}
+
+void update_run(uint64_t length, Access access, void (*begin)(uint64_t first, uint64_t end) = nullptr) {
   const uint64_t lock = draw() % kLocks;
   const uint64_t room = std::min(kLockPages - length, 8 * length);  // so that runs often overlap
   const uint64_t first = lock * kLockPages + draw() % room;
   seat->lock = lock + 1;
   change_lock(lock, -1);
   seat->first = first;
+  if (begin != nullptr) begin(first, first + length);
   for (uint64_t page = first; page < first + length; ++page) {
-    seat->end = page + 1;
+    seat->end = std::max(seat->end.load(), page + 1);
     touch(page, access);
   }
   change_lock(lock, 1);
@@ -184,6 +206,7 @@ int main(int count, char** arguments) {
     return 0;
   }
   const std::map<std::string, void (*)()> roles{{"update", update_runs},
+                                                {"loop", [] { update_run(96, add, store_in_a_proven_loop); }},
                                                 {"scan", scan_something},
                                                 {"burst", burst},
                                                 {"spin", spin},

@@ -13,7 +13,7 @@ from weather import Weather
 LOCK_PAGES = 4096
 PAGES = 8 * LOCK_PAGES + 1024
 FIELDS = 5
-SEAT_FIELDS = 5
+SEAT_FIELDS = 6
 
 MOST_AHEAD = 2048
 LONGEST_HABIT = 512
@@ -54,6 +54,9 @@ class Sweepers:
         assert all(process.poll() is None for _, process in self.seats), "a sweeper has failed"
         firsts = set(self._column(0, seats=True)[: len(self.seats)]) - {0}
         return any(page["pinned"] and page["page"] in firsts for page in self.run.status()["pages"]["hot"])
+
+    def has_proven_loop(self):
+        return any(self._column(5, seats=True))
 
     def at_risk(self, seat):
         """The pages that guarantees.md lets this seat's death take, other than blank ones."""
@@ -124,6 +127,14 @@ def test_sweeps_under_random_faults(scenario, roles):
 @pytest.mark.parametrize("roles", ROLES)
 def test_sweeps_without_strict_saves(scenario, roles):
     play_random_faults(*begin(scenario, roles, strict=False))
+
+
+def test_proven_loops_under_random_faults(scenario):
+    run = scenario(begin=False)
+    sweepers = Sweepers(run, {"loop": 0.002, "scan": 0.05}, strict=True)
+    run.begin()
+    wait_for("a loop that rewrites its pages with few waits", sweepers.has_proven_loop)
+    play_random_faults(run, sweepers)
 
 
 def play_bad_weather(run, sweepers):

@@ -16,7 +16,8 @@ bool parse_time(absl::string_view text, Nanos& time) {
 }
 
 std::optional<Fault> parse(const std::vector<std::string>& words) {
-  static const std::set<std::string> kKinds{"crash", "isolate", "deafen", "endanger", "disturb", "heal", "calm"};
+  static const std::set<std::string> kKinds{"crash",   "isolate", "deafen", "endanger",
+                                            "disturb", "heal",    "calm"};
   if (words.size() < 2 || words.size() > 3 || !kKinds.contains(words[1])) return std::nullopt;
   Fault fault{.kind = words[1]};
   const std::vector<std::string> times = absl::StrSplit(words[0], absl::MaxSplits("..", 1));

@@ -168,7 +168,8 @@ void Calls::send(uint32_t queue, int type, uint8_t patience) {
                                    .detail = static_cast<int16_t>(type),
                                    .flags = static_cast<uint8_t>(patience | watched_if(plan_.sampled(queue))),
                                    .kind = Kind::Send});
-  const int error = error_of(msgsnd(id, message.data(), plan_.message_bytes(), patience == kNoWait ? IPC_NOWAIT : 0));
+  const int error =
+      error_of(msgsnd(id, message.data(), plan_.message_bytes(), patience == kNoWait ? IPC_NOWAIT : 0));
   if (error == 0) ++header_.sends;
   if (error == 0 && !record.watched()) add(header_.sent, name);
   journal_.end(record, error);
@@ -181,7 +182,8 @@ bool Calls::receive(uint32_t queue, int selector, uint8_t patience) {
                                    .detail = static_cast<int16_t>(selector),
                                    .flags = static_cast<uint8_t>(patience | watched_if(plan_.sampled(queue))),
                                    .kind = Kind::Receive});
-  const ssize_t size = msgrcv(id, message.data(), plan_.message_bytes(), selector, patience == kNoWait ? IPC_NOWAIT : 0);
+  const ssize_t size =
+      msgrcv(id, message.data(), plan_.message_bytes(), selector, patience == kNoWait ? IPC_NOWAIT : 0);
   const int error = error_of(size);
   const auto type = static_cast<long>(message[0]);
   const uint64_t name = message[1];

@@ -308,7 +308,7 @@ class RandomRun {
         for (int index = 0; index < kThreads; ++index) unpark(index);
         cluster_.settle();
       }
-      if (parks_) look_at_sleepers();
+      if (parks_ && kind_ == Kind::Queue) look_at_sleepers();
       judge_.quiet();
       if (const int index = pick(kThreads); busy_[index]) stop(index);
     }
@@ -316,7 +316,8 @@ class RandomRun {
   }
 
  private:
-  // From now on the judge takes them to be asleep, which a program knows only if it has looked.
+  // From now on the judge takes them to be asleep, which a program knows only if it has looked. A parked
+  // receiver that nobody has seen asleep may restart, as if its signal had come before its call.
   void look_at_sleepers() {
     for (const Thread* thread : threads_)
       cluster_.node(thread->node).caller.show_asleep(thread->call, [](bool) {});
