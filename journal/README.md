@@ -759,3 +759,4 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [Programs were killed for page tables that they no longer had](bugs/detached-tables-kill.md)
 - [On Linux 6.12 a dump ended at seven lost pages in a row](bugs/dump-stops-at-lost-pages.md)
 - [A node that refuses new connections is expelled without hearing so](bugs/knock-cuts-council.md)
+- [Checks that had been loosened, or had stopped reaching their subject](bugs/checks-made-strict-again.md)
