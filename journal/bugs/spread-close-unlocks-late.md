@@ -1,6 +1,6 @@
 # A spread worker's `close` frees an `flock` late
 
-This bug is open.
+This bug is mended for forwarded pipes and files, and is otherwise open.
 
 **Found by** a model tester. A worker opened its forwarded log again, locked it, closed it, and wrote to a pipe. The master then tried the lock, and 24 tries of 300 failed. None does on the bare kernel.
 
@@ -9,6 +9,6 @@ This bug is open.
 | Option | Verdict |
 |---|---|
 | Unlock at FUSE_FLUSH, for which `close` does wait. | That request comes for every copy, and does not say which is the last. A child's exit would free its parent's lock. |
-| Serve the waiting FUSE requests before each held write to a pipe. | Not built. It leaves files and segments as they are. |
+| **Serve the waiting FUSE requests before each held call.** | Built. It leaves other files and segments as they are. |
 
-**Test.** `test_a_lock_is_free_when_a_pipe_announces_its_files_close` in `spread.streams` is expected to fail, though not in every run.
+**Test.** `test_a_lock_is_free_when_its_files_close_is_announced` in `spread.streams`. Its case for a file is expected to fail, though not in every run.

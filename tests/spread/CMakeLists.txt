@@ -7,4 +7,9 @@ foreach(name migrate migrate-static)
 endforeach()
 target_link_options(migrate-static PRIVATE -static)
 
+add_executable(writer32 writer32.c)
+target_compile_options(writer32 PRIVATE -m32 -fno-pie -fno-stack-protector -fno-sanitize=all)
+target_link_options(writer32 PRIVATE -m32 -nostdlib -static -fno-sanitize=all -Wl,--entry=begin)
+set_target_properties(writer32 PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+
 keyspan_pytests(spread CORES 2)

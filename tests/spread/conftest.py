@@ -27,3 +27,11 @@ def folder(tmp_path, monkeypatch):
     monkeypatch.delenv("SLURM_JOB_NODELIST", raising=False)
     (tmp_path / "worker").symlink_to("/usr/bin/python3")
     return tmp_path
+
+
+@pytest.fixture
+def small_disk(folder):
+    """./small holds 12 KB."""
+    subprocess.run(["mount", "--mkdir", "-t", "tmpfs", "-o", "size=12k", "none", folder / "small"], check=True)
+    yield
+    subprocess.run(["umount", "--lazy", folder / "small"], check=True)

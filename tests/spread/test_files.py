@@ -156,18 +156,52 @@ def test_a_worker_counts_its_unread_input(cluster, folder):
     """)
 
 
-def test_asynchronous_input_is_right_or_refused(cluster, folder):
-    (folder / "data").write_text("0123456789")
-    done = cluster.job(master("""
-        wait(start('''
+SUBMIT = """
         import struct
-        context, got = ctypes.c_long(), ctypes.create_string_buffer(3)
-        request = ctypes.c_char_p(struct.pack("24x3Q16x", ctypes.addressof(got), 2, 5))
+        context, text, event = ctypes.c_long(), ctypes.create_string_buffer(b"abc"), (ctypes.c_long * 4)()
         assert libc.syscall(206, 1, ctypes.byref(context)) == 0
-        say(got.value if libc.syscall(209, context, 1, ctypes.byref(request)) == 1 else ctypes.get_errno())
-        ''', lambda: os.dup2(os.open("data", 0), 0)))
-    """))
-    assert done.stdout in ("b'56'\n", "22\n") and places(folder) == ["away"]
+        def submit(writes, file, offset):
+            request = ctypes.c_char_p(struct.pack("16xHxxI3Q16x", writes, file, ctypes.addressof(text), 2, offset))
+            if libc.syscall(209, context, 1, ctypes.byref(request)) != 1: return say("refused")
+            say(libc.syscall(208, context, 1, 1, event, None), event[2], text.value)"""
+
+
+def test_asynchronous_requests_have_their_own_offsets(cluster, folder):
+    agree(cluster, folder, f"""
+        with open("data", "w") as file: file.write("0123456789")
+        log = os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+        wait(start('''{SUBMIT}
+        say(os.read(0, 1)); submit(0, 0, 5); submit(1, 9, 3); submit(0, 0, 0); submit(0, 0, 11); os.write(9, b"!")
+        with open("data", "a") as file: file.write("more")
+        submit(0, 0, 11); say(os.read(0, 1))
+        ''', lambda: (os.dup2(os.open("data", 0), 0), os.dup2(log, 9))))
+        say(open("log", "rb").read())
+    """)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: spread-file-lacks-calls")
+def test_asynchronous_requests_move_a_pipes_bytes(cluster, folder):
+    agree(cluster, folder, f"""
+        out, into = os.pipe(); os.write(into, b"01234"); os.close(into)
+        wait(start('''{SUBMIT}
+        submit(0, 0, 0); submit(1, 1, 0); say(os.read(0, 2)); submit(0, 0, 0); submit(0, 0, 0)''', lambda: os.dup2(out, 0)))
+    """)
+
+
+def test_a_worker_copies_ranges_of_its_files(cluster, folder):
+    agree(cluster, folder, """
+        os.system("seq 300000 >data; : >log; : >own")
+        wait(start('''
+        data, own, at, to = os.open("data", 0), os.open("own", os.O_WRONLY), ctypes.c_long(7), ctypes.c_long(99)
+        def show(result): say(result, result < 0 and ctypes.get_errno(), at, to, [os.lseek(each, 0, 1) for each in (0, 9, data, own)])
+        for source, sink in ((0, 9), (data, 9), (0, own), (0, 1), (9, own), (0, 8)):
+            for size in (0, 10, 1200000):
+                show(libc.copy_file_range(source, None, sink, None, size, 0))
+                show(libc.copy_file_range(source, ctypes.byref(at), sink, ctypes.byref(to), size // 2, 0))
+        out, into = os.pipe(); os.write(into, b"ab"); show(libc.splice(out, None, 9, ctypes.byref(to), 9, 0))
+        ''', lambda: [os.dup2(os.open(name, flags), number) for name, flags, number in (("data", 0, 0), ("log", 1, 9), ("log", 1 | os.O_APPEND, 8))]))
+        os.system("cksum log own")
+    """)
 
 
 def test_a_worker_changes_its_limit_on_file_sizes(cluster, folder):

@@ -2,6 +2,7 @@
 
 import pytest
 from jobs import agree
+from localcluster import BIN
 
 
 @pytest.mark.parametrize("keeps_it", [False, True], ids=["own", "shared"])
@@ -163,4 +164,103 @@ def test_a_splice_waits_for_both_ends_and_loses_nothing(cluster, folder):
         while os.splice(0, sink, 1 << 20): pass
         while os.sendfile(sink, 8, None, 1 << 20): pass
         total.communicate(); setitimer(ITIMER_REAL, 0); say(os.sendfile(os.open("/dev/null", os.O_WRONLY), 8, 5, 1 << 30))''')) + " 8<data")
+    """)
+
+
+@pytest.mark.parametrize("sink", ["9", "os.open('small/own', os.O_WRONLY | os.O_CREAT)"], ids=["forwarded", "own"])
+@pytest.mark.parametrize("limit", [5000, -1], ids=["limit", "disk"])
+def test_a_splice_leaves_what_it_cannot_write(cluster, folder, small_disk, sink, limit):
+    agree(cluster, folder, f"""
+        out, into = os.pipe(); os.write(into, bytes(30000)); os.close(into)
+        wait(start('''
+        import resource
+        resource.setrlimit(resource.RLIMIT_FSIZE, ({limit}, -1)); sink = {sink}
+        while libc.splice(0, None, sink, None, 20000, 0) > 0: pass
+        say(ctypes.get_errno(), os.fstat(sink).st_size)
+        say(libc.splice(0, None, os.open("/dev/full", os.O_WRONLY), None, 9, 0), ctypes.get_errno())
+        ''', lambda: (os.dup2(out, 0), os.dup2(os.open("small/log", os.O_WRONLY | os.O_CREAT), 9))))
+        say(len(read_all(out))); os.system("truncate -s 0 small/*")
+    """)
+
+
+@pytest.mark.parametrize("rest", ["say(read_all(0))", pytest.param("pass", marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue: spread-failed-splice-takes"))], ids=["worker", "master"])
+def test_the_bytes_of_a_splice_that_fails_unforeseen_can_be_read(cluster, folder, rest):
+    agree(cluster, folder, f"""
+        out, into = os.pipe(); os.write(into, b"abcdef"); os.close(into)
+        wait(start('''
+        sealed = os.memfd_create("", os.MFD_ALLOW_SEALING); libc.fcntl(sealed, 1033, 8)
+        say(libc.splice(0, None, sealed, None, 4, 0), ctypes.get_errno()); {rest}''', lambda: os.dup2(out, 0)))
+        say(read_all(out))
+    """)
+
+
+def test_a_splice_that_waits_takes_nothing_for_a_reader_that_has_gone(cluster, folder):
+    agree(cluster, folder, """
+        out, into = os.pipe()
+        pid = start_ready('''
+        import threading
+        back, sink = os.pipe(); threading.Timer(.1, lambda: (os.close(back), ready())).start()
+        say(libc.splice(0, None, sink, None, 4, 0), ctypes.get_errno())''', lambda: os.dup2(out, 0))
+        os.write(into, b"abcdef"); say(wait(pid), os.read(out, 9))
+    """)
+
+
+def test_a_file_fills_a_pipe_and_then_waits_for_room_or_a_signal(cluster, folder):
+    agree(cluster, folder, """
+        out, into = os.pipe(); os.write(into, bytes(4096))
+        pid = start_ready('''
+        own = os.open("worker", 0)
+        def send(): say(result := libc.sendfile(9, own, None, 1 << 20), result < 0 and ctypes.get_errno(), os.lseek(own, 0, 1))
+        send(); os.set_blocking(9, False); send(); os.set_blocking(9, True)
+        signal(SIGALRM, lambda *_: 0); setitimer(ITIMER_REAL, .05, .05); send(); setitimer(ITIMER_REAL, 0)
+        ready(); send()''', lambda: os.dup2(into, 9))
+        os.close(out); say(wait(pid))
+    """)
+
+
+def test_a_32_bit_programs_output_is_there_when_a_file_announces_it(cluster, folder):
+    agree(cluster, folder, f"""
+        out, into = os.pipe(); os.set_blocking(out, False)
+        pid = start("os.execv('{BIN.parent}/tests/spread/writer32', ['writer'])", lambda: os.dup2(into, 1))
+        for _ in range(60):
+            while not os.path.exists("done"): pass
+            say(libc.read(out, text := ctypes.create_string_buffer(9), 9), text.raw); os.rmdir("done")
+        say(wait(pid))
+    """)
+
+
+def test_all_who_inherit_a_pipe_share_its_flags(cluster, folder):
+    agree(cluster, folder, """
+        out, into = os.pipe(); gate = libc.semget(0, 1, 0o600)
+        pid = start_ready(f'''
+        def turn(): ready(); semop({gate}, -1)
+        os.set_blocking(os.open("/dev/stdin", 0), False); turn()
+        say(libc.fcntl(0, 3)); os.get_blocking(0) or say(libc.read(0, bytes(9), 1), ctypes.get_errno())
+        os.set_blocking(0, True); turn()
+        libc.fcntl(0, 4, os.O_NONBLOCK); turn()
+        say(libc.read(0, bytes(9), 1))''', lambda: os.dup2(out, 0))
+        for blocks in (False, True):
+            say(os.get_blocking(out)); os.set_blocking(out, blocks); semop(gate, 1); sigwait([SIGRTMIN])
+        say(os.get_blocking(out)); os.set_blocking(out, True); semop(gate, 1)
+        time.sleep(.1); os.write(into, b"x"); say(wait(pid))
+    """)
+
+
+def test_a_wait_for_a_pipe_that_was_opened_by_its_path_swallows_no_alarm(cluster, folder):
+    """The busy master keeps the stand-in from its processor, so that its own timer's signal stays pending."""
+    agree(cluster, folder, """
+        os.sched_setaffinity(0, [min(os.sched_getaffinity(0))]); out, into = os.pipe(); missed = 0
+        pid = start_ready('''
+        signal(SIGALRM, lambda *_: 0); pthread_sigmask(SIG_BLOCK, [SIGALRM])
+        if not os.fork():
+            while libc.write(9, bytes(900000), 900000) > 0: pass
+            os._exit(0)
+        while True: ready(); sigwait([SIGALRM])''', lambda: (os.nice(19), os.dup2(os.open(f"/dev/fd/{into}", os.O_WRONLY), 9)))
+        for _ in range(10):
+            os.read(out, 4096); time.sleep(.003); until = time.time() + .01
+            while time.time() < until: pass
+            os.kill(pid, SIGALRM)
+            if missed := not sigtimedwait([SIGRTMIN], 20): break
+        os.kill(pid, SIGTERM); os.close(out); say(missed, wait(pid))
     """)

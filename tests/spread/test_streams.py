@@ -195,9 +195,12 @@ def test_a_stop_reaches_every_thread_of_a_worker_that_is_writing(cluster, folder
 @pytest.mark.parametrize("write", [
     "os.write(os.dup2(9, 400), bytes(20000))",
     "os.writev(os.open('/dev/fd/9', os.O_WRONLY), [bytes(10000)] * 2)",
-    pytest.param("os.sendfile(9, os.open('worker', 0), 0, 4000)",
-                 marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: spread-pipe-comes-late")),
-], ids=["dup2", "open", "sendfile"])
+    "os.sendfile(9, os.open('worker', 0), 0, 4000)",
+    "os.splice(os.open('worker', 0), 9, 20000)",
+    "own = os.pipe(); os.write(own[1], bytes(9000)); os.splice(own[0], 9, 20000)",
+    "own = os.pipe(); os.write(own[1], bytes(9000)); libc.tee(own[0], 9, 20000, 0)",
+    "libc.vmsplice(9, (ctypes.c_char_p * 2)(bytes(9000), 9000), 1, 0)",
+], ids=["dup2", "open", "sendfile", "splice_file", "splice_pipe", "tee", "vmsplice"])
 def test_output_by_another_way_is_there_when_a_file_announces_it(cluster, folder, write):
     agree(cluster, folder, f"""
         out, into = os.pipe(); os.set_blocking(out, False)
@@ -294,18 +297,23 @@ def test_a_workers_lock_on_its_log_excludes_others(cluster, folder, take, attemp
     """)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: spread-close-unlocks-late")
-def test_a_lock_is_free_when_a_pipe_announces_its_files_close(cluster, folder):
-    agree(cluster, folder, """
+@pytest.mark.parametrize("tell, hear", [
+    pytest.param("say()", "os.read(out, 1)", id="pipe"),
+    pytest.param("os.mkdir('done')", "while libc.rmdir(b'done'): pass", id="file",
+                 marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: spread-close-unlocks-late")),
+])
+def test_a_lock_is_free_when_its_files_close_is_announced(cluster, folder, tell, hear):
+    agree(cluster, folder, f"""
         log = os.open("log", os.O_WRONLY | os.O_CREAT)
         out, into = os.pipe(); gate = libc.semget(0, 1, 0o600)
         pid = start(f'''
         for _ in range(200):
-            again = os.open("/dev/stderr", os.O_WRONLY); libc.flock(again, 2); os.close(again); say(); semop({gate}, -1)
+            again = os.open("/dev/stderr", os.O_WRONLY); libc.flock(again, 2); os.close(again); {tell}; semop({{gate}}, -1)
         ''', lambda: (os.dup2(log, 2), os.dup2(into, 1)))
         results = set()
         for _ in range(200):
-            os.read(out, 1); results.add(libc.flock(log, 2 | 4)); libc.flock(log, 8); semop(gate, 1)
+            {hear}
+            results.add(libc.flock(log, 2 | 4)); libc.flock(log, 8); semop(gate, 1)
         say(results, wait(pid))
     """)
 

@@ -172,7 +172,7 @@ struct Flow {
 
 // For the stand-in to make on a pipe, terminal or socket. It gives EAGAIN in place of waiting.
 struct PipeCall {
-  enum class Verb : uint8_t { Read, Peek, Write, Poll, CountUnread, GetSize, SetSize };
+  enum class Verb : uint8_t { Read, Peek, PutBack, Write, Poll, CountUnread, CountReady, GetSize, SetSize };
 
   uint64_t number = 0;
   Verb verb{};
@@ -198,9 +198,12 @@ struct FileCall {
     Status,
     Truncate,
     Allocate,
+    Reserve,
     SetMode,
     SetTimes,
+    GetFlags,  // these three are for pipes too
     SetFlags,
+    SetNonblocking,
     CountUnread,
     Sync
   };
@@ -214,7 +217,9 @@ struct FileCall {
   std::string bytes;
   uint64_t size_limit = 0;  // the caller's RLIMIT_FSIZE, if the file may grow
 
-  bool may_grow() const { return verb == Verb::Write || verb == Verb::Truncate || verb == Verb::Allocate; }
+  bool may_grow() const {
+    return verb == Verb::Write || verb == Verb::Truncate || verb == Verb::Allocate || verb == Verb::Reserve;
+  }
   KS_FIELDS(number, verb, descriptor, offset, size, flags, bytes, size_limit)
 };
 
@@ -248,8 +253,9 @@ struct FileAnswer {
   uint64_t number = 0;
   int64_t result = 0;  // or -errno
   std::string bytes;
+  bool is_nonblocking = false;  // the real file of a PipeCall
 
-  KS_FIELDS(number, result, bytes)
+  KS_FIELDS(number, result, bytes, is_nonblocking)
 };
 
 // One that the stand-in has had, for the worker. It is answered with Done.

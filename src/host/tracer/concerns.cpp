@@ -22,6 +22,7 @@
 #include "shim/process/forks.h"
 #include "shim/process/groups.h"
 #include "tracer/direct_io.h"
+#include "tracer/guest.h"
 #include "tracer/paths.h"
 #include "tracer/process.h"
 #include "tracer/waits.h"
@@ -250,6 +251,10 @@ bool may_sleep(pid_t thread, const programs::SystemCall& call) {
     return may_block(thread, call.arguments[0], POLLIN);
   if (call.number == SYS_write || call.number == SYS_writev || call.number == SYS_pwritev2)
     return may_block(thread, call.arguments[0], POLLOUT);
+  if (Guest::is_splice(call)) {
+    const auto [source, sink] = Guest::ends_of_splice(call);
+    return may_block(thread, source, POLLIN) || may_block(thread, sink, POLLOUT);
+  }
   if (shim::awaits_file_lock(call) || lends_memory(call)) return true;
   const int operation = call.arguments[1] & FUTEX_CMD_MASK;
   return call.number == SYS_futex ? operation == FUTEX_WAIT || operation == FUTEX_WAIT_BITSET

@@ -120,8 +120,8 @@ std::vector<sock_filter> filter() {
   code.prepend({branch(BPF_JEQ, SYS_io_uring_setup, 0, 1), kNoSuchCall, kAllow});  // its number is the same
   for (const int call : kSystemV32) code.prepend({branch(BPF_JEQ, call, 0, 1), kReport});
   for (const int call : kSignals32) code.prepend({branch(BPF_JEQ, call, 0, 1), kReport});
-  if (own_guest() != nullptr && (own_guest()->kinds & Guest::kInput) != 0) {
-    for (const int call : Guest::held_32_bit_calls()) code.prepend({branch(BPF_JEQ, call, 0, 1), kReport});
+  if (const Guest* guest = own_guest()) {
+    for (const int call : guest->held_32_bit_calls()) code.prepend({branch(BPF_JEQ, call, 0, 1), kReport});
   }
   code.prepend({load(kAddress + kUpperHalf), branch(BPF_JEQ, 0, 1, 0), kReport, load(kNumber)});
   code.prepend(

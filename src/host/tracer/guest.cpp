@@ -23,6 +23,7 @@ constexpr uint8_t kExactPipe = Guest::kInput | Guest::kOutput;
 constexpr uint8_t kPipe = kExactPipe | Guest::kFastOutput;
 constexpr uint8_t kSource = Guest::kRegular | Guest::kInput;
 constexpr uint8_t kSink = Guest::kRegular | Guest::kOutput;
+constexpr uint8_t kExact = kSource | kSink;
 
 enum class Family : uint8_t { Other, Poll, Splice };
 
@@ -45,7 +46,9 @@ constexpr Hold kHolds[] = {
     {{SYS_pwrite64}, Guest::kRegular},
     {{SYS_pwritev}, Guest::kRegular},
     {{SYS_ioctl, {{1, ~0U, FIONREAD}}}, kPipe | Guest::kRegular},
-    {{SYS_fcntl, {{1, ~0U, F_SETFL}}}, Guest::kRegular},
+    {{SYS_ioctl, {{1, ~0U, FIONBIO}}}, kExact},
+    {{SYS_fcntl, {{1, ~0U, F_GETFL}}}, kExact},
+    {{SYS_fcntl, {{1, ~0U, F_SETFL}}}, kExact},
     {{SYS_fcntl, {{1, ~0U, F_GETPIPE_SZ}}}, kPipe},
     {{SYS_fcntl, {{1, ~0U, F_SETPIPE_SZ}}}, kPipe},
     {{SYS_poll}, kExactPipe, Family::Poll},
@@ -55,21 +58,23 @@ constexpr Hold kHolds[] = {
     {{SYS_epoll_wait}, kExactPipe, Family::Poll},
     {{SYS_epoll_pwait}, kExactPipe, Family::Poll},
     {{SYS_epoll_pwait2}, kExactPipe, Family::Poll},
-    {{SYS_splice}, kSource, Family::Splice},
-    {{SYS_sendfile}, kSource, Family::Splice},
-    {{SYS_tee}, Guest::kInput, Family::Splice},
-    {{SYS_vmsplice}, Guest::kInput},
-    {{SYS_io_submit}, kSource},
+    {{SYS_splice}, kExact, Family::Splice},
+    {{SYS_sendfile}, kExact, Family::Splice},
+    {{SYS_tee}, kExactPipe, Family::Splice},
+    {{SYS_copy_file_range}, Guest::kRegular, Family::Splice},
+    {{SYS_vmsplice}, kExactPipe},
+    {{SYS_io_submit}, kExact},
     {{SYS_prctl, {{0, ~0U, PR_SET_PDEATHSIG}}}, Guest::kParent},
     {{SYS_prctl, {{0, ~0U, PR_GET_PDEATHSIG}}}, Guest::kParent},
     // A handler that restarts no call could give a held call EINTR, so it makes its process traced.
-    {{SYS_rt_sigaction}, kSource | Guest::kOutput},
+    {{SYS_rt_sigaction}, kExact},
 };
 
-// Those that could take bytes out of a local pipe.
+// Those that could move a local pipe's bytes.
 constexpr std::pair<int, int> kTwinsOf32BitCalls[] = {
-    {3, SYS_read},     {145, SYS_readv}, {187, SYS_sendfile}, {239, SYS_sendfile},
-    {313, SYS_splice}, {315, SYS_tee},   {316, SYS_vmsplice}};
+    {3, SYS_read},       {4, SYS_write},      {145, SYS_readv},   {146, SYS_writev},
+    {187, SYS_sendfile}, {239, SYS_sendfile}, {313, SYS_splice},  {315, SYS_tee},
+    {316, SYS_vmsplice}, {378, SYS_preadv2},  {379, SYS_pwritev2}};
 
 Guest* the_guest = nullptr;
 
@@ -81,7 +86,6 @@ Hold hold_of(const SystemCall& call) {
   return found == std::end(kHolds) ? Hold{} : *found;
 }
 
-// Of a splice, only its source.
 std::vector<int> descriptors_in(pid_t thread, const SystemCall& call) {
   const auto first = static_cast<int>(call.arguments[0]);
   std::vector<int> found;
@@ -98,7 +102,8 @@ std::vector<int> descriptors_in(pid_t thread, const SystemCall& call) {
     }
   } else if (call.number == SYS_io_submit) {
     for (const uint64_t address : peek_array<uint64_t>(thread, call.arguments[2], call.arguments[1])) {
-      if (iocb request{}; peek(thread, address, &request, sizeof request))
+      if (iocb request{};
+          peek(thread, address, &request, sizeof request) && request.aio_lio_opcode != IOCB_CMD_POLL)
         found.push_back(static_cast<int>(request.aio_fildes));
     }
   } else if (Guest::is_poll(call)) {
@@ -106,8 +111,11 @@ std::vector<int> descriptors_in(pid_t thread, const SystemCall& call) {
     for (std::string word; words >> word;) {
       if (word == "tfd:") words >> found.emplace_back();
     }
+  } else if (Guest::is_splice(call)) {
+    const auto [source, sink] = Guest::ends_of_splice(call);
+    found = {source, sink};
   } else {
-    found = {call.number == SYS_sendfile ? static_cast<int>(call.arguments[1]) : first};
+    found = {first};
   }
   return found;
 }
@@ -119,17 +127,26 @@ SystemCall Guest::native_call_in(const seccomp_notif& notice) {
   if (notice.data.arch == AUDIT_ARCH_X86_64) return call;
   const auto* twins = std::ranges::find(kTwinsOf32BitCalls, call.number, &std::pair<int, int>::first);
   call.number = twins == std::end(kTwinsOf32BitCalls) ? -1 : twins->second;
+  if (call.number == SYS_preadv2 || call.number == SYS_pwritev2) call.arguments[3] |= call.arguments[4] << 32;
   return call;
 }
 
-std::vector<int> Guest::held_32_bit_calls() {
+std::vector<int> Guest::held_32_bit_calls() const {
   std::vector<int> calls;
-  for (const auto& [call, twin] : kTwinsOf32BitCalls) calls.push_back(call);
+  for (const auto& [call, twin] : kTwinsOf32BitCalls) {
+    if ((hold_of({twin}).kinds & kinds & kExactPipe) != 0) calls.push_back(call);
+  }
   return calls;
 }
 
 bool Guest::is_poll(const SystemCall& call) { return hold_of(call).family == Family::Poll; }
 bool Guest::is_splice(const SystemCall& call) { return hold_of(call).family == Family::Splice; }
+
+std::pair<int, int> Guest::ends_of_splice(const SystemCall& call) {
+  const auto& words = call.arguments;
+  if (call.number == SYS_sendfile) return {words[1], words[0]};
+  return {words[0], words[call.number == SYS_tee ? 1 : 2]};
+}
 
 void Guest::add_stream(File file, uint32_t stream, Kind kind) {
   streams[file] = {stream, kind};

@@ -38,10 +38,11 @@ struct Guest {
 
   // A 32-bit call that is held gets the number of its 64-bit twin, and any other gets -1.
   static programs::SystemCall native_call_in(const seccomp_notif& notice);
-  static std::vector<int> held_32_bit_calls();
+  std::vector<int> held_32_bit_calls() const;
 
   static bool is_poll(const programs::SystemCall& call);
-  static bool is_splice(const programs::SystemCall& call);  // or one of its kin
+  static bool is_splice(const programs::SystemCall& call);                      // or one of its kin
+  static std::pair<int, int> ends_of_splice(const programs::SystemCall& call);  // its source and its sink
 
   void add_stream(File file, uint32_t stream, Kind kind);
 

@@ -7,13 +7,14 @@
 #include <algorithm>
 #include <climits>
 
+#include "os/proc.h"
 #include "tracer/filter.h"
 #include "tracer/guest.h"
 
 namespace keyspan::spread {
 namespace {
 
-constexpr uint64_t kLargestTransfer = 0x7fff'f000;  // Linux's
+constexpr int kSendfile32 = 187;
 
 bool is_among(long number, std::initializer_list<long> numbers) {
   return std::ranges::count(numbers, number) != 0;
@@ -31,6 +32,8 @@ std::vector<iovec> read_buffers(pid_t thread, uint64_t address, uint64_t count) 
 
 HeldCall::HeldCall(int listener, const seccomp_notif& notice)
     : SystemCall(tracer::Guest::native_call_in(notice)), listener_(listener), notice_(notice) {
+  fills_pipe_ = number == SYS_vmsplice &&
+                (os::flags_of(thread(), static_cast<int>(arguments[0])) & O_ACCMODE) != O_RDONLY;
   find_buffers(false);
 }
 
@@ -68,6 +71,10 @@ bool HeldCall::is_alive() const {
 
 bool HeldCall::is_32_bit() const { return notice_.data.arch != AUDIT_ARCH_X86_64; }
 
+size_t HeldCall::size_of_offset() const {
+  return is_32_bit() && notice_.data.nr == kSendfile32 ? sizeof(int32_t) : sizeof(int64_t);
+}
+
 // Before Linux 6.12, a signal that wakes the thread just ahead of the answer restarts the call, whose work is
 // done. The offer of a descriptor wakes it first, and it then sleeps where only SIGKILL reaches. This offer
 // fails in the thread, since no descriptor has that number.
@@ -88,11 +95,12 @@ void HeldCall::answer_at(uint64_t address, long result) const {
 }
 
 bool HeldCall::is_read() const {
-  return is_among(number, {SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2, SYS_vmsplice});
+  return !fills_pipe_ &&
+         is_among(number, {SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2, SYS_vmsplice});
 }
 
 bool HeldCall::is_write() const {
-  return is_among(number, {SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2});
+  return fills_pipe_ || is_among(number, {SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2});
 }
 
 std::optional<int64_t> HeldCall::offset() const {

@@ -20,6 +20,8 @@ class HeldCall : public programs::SystemCall {
   // Beside RWF_NOWAIT in a step's flags: a read leaves its bytes in the pipe.
   static constexpr int kPeek = 1 << 30;
 
+  static constexpr uint64_t kLargestTransfer = 0x7fff'f000;  // Linux's
+
   // One that the guest's filter holds. It borrows the listener.
   HeldCall(int listener, const seccomp_notif& notice);
 
@@ -33,6 +35,7 @@ class HeldCall : public programs::SystemCall {
   pid_t thread() const { return static_cast<pid_t>(notice_.pid); }
   bool is_alive() const;
   bool is_32_bit() const;
+  size_t size_of_offset() const;  // to which a splice, or one of its kin, points
 
   // Without a result, the call goes on to this machine's kernel.
   void answer(std::optional<long> result = std::nullopt) const;
@@ -53,9 +56,6 @@ class HeldCall : public programs::SystemCall {
   int64_t copy_from_caller(int64_t skipped, int64_t most, std::string& bytes) const;
   int64_t copy_to_caller(int64_t skipped, std::string_view bytes) const;
 
-  // Its bytes are nowhere else any more, so only its thread's death may end it early.
-  bool must_finish = false;
-
  private:
   void find_buffers(bool is_one);
   int64_t copy(decltype(process_vm_readv) call, uint64_t skipped, std::string_view bytes) const;
@@ -66,6 +66,7 @@ class HeldCall : public programs::SystemCall {
   pid_t buffers_owner_ = thread();  // whose memory they are in
   std::vector<iovec> buffers_;      // none if the kernel would refuse them
   int64_t size_ = 0;
+  bool fills_pipe_ = false;  // a vmsplice goes either way
 };
 
 }  // namespace keyspan::spread

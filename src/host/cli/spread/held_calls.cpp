@@ -1,8 +1,8 @@
 #include "cli/spread/held_calls.h"
 
+#include <sys/ioctl.h>
 #include <sys/prctl.h>
 
-#include "cli/spread/remote_files.h"
 #include "os/packet.h"
 #include "os/proc.h"
 #include "spread/plan.h"
@@ -12,16 +12,17 @@ namespace keyspan::spread {
 using tracer::Guest;
 
 HeldCalls::HeldCalls(const Launch& launch, Guest& guest, OriginCalls& origin, FileCalls& files,
-                     PipeCalls& pipes)
+                     PipeCalls& pipes, std::optional<RemoteFiles>& remote_files)
     : launch_(launch),
       guest_(guest),
       origin_(origin),
       files_(files),
       pipes_(pipes),
+      remote_files_(remote_files),
       splices_(launch, guest, origin, std::bind_front(&HeldCalls::serve_on, this)),
       has_fast_pipes_(Plan::parse(launch.plan).value_or(Plan{}).fast_pipes) {}
 
-void HeldCalls::watch(uint32_t stream, Guest::File identity) const {
+void HeldCalls::add(uint32_t stream, Guest::File identity) const {
   const OpenFile& file = launch_.files[stream];
   guest_.add_stream(identity, stream,
                     file.is_regular() ? Guest::kRegular
@@ -38,15 +39,16 @@ bool HeldCalls::serve(int tracer) {
   if (!listener_) listener_ = std::move(listener);
   const HeldCall call(listener_.get(), held.notice);
   const uint32_t stream = std::countr_zero(held.streams.to_ullong());
+  if (remote_files_) remote_files_->catch_up();  // the call may announce a close
   if (call.number == SYS_prctl) {
     serve_death_signal(call);
   } else if (call.number == SYS_io_submit) {
-    call.answer(-EINVAL);  // this machine's kernel would read the wrong bytes
+    serve_submission(call, held.streams);
   } else if (Guest::is_poll(call)) {
     pipes_.serve_poll(call, held.streams);
   } else if (Guest::is_splice(call)) {
-    splices_.serve(call, stream);
-  } else {
+    splices_.serve(call);
+  } else if (!serve_flags(call, launch_.files.at(stream))) {
     serve_on(call, stream);
   }
   return true;
@@ -58,6 +60,41 @@ void HeldCalls::serve_death_signal(const HeldCall& call) {
   origin_.ask(call.thread(), made, [=](const FileAnswer& got) {
     made.sets ? call.answer(got.result) : call.answer_at(call.arguments[1], got.result);
   });
+}
+
+// The kernel brings the requests on regular files to RemoteFiles.
+void HeldCalls::serve_submission(const HeldCall& call, Guest::Streams streams) {
+  for (uint32_t stream = 0; stream < launch_.files.size(); ++stream) {
+    if (!streams[stream]) continue;
+    if (!remote_files_ || !launch_.files[stream].is_regular()) return call.answer(-EINVAL);
+    remote_files_->forget_size(stream);
+  }
+  call.answer();
+}
+
+// False if the call is not about an open file's flags. A change is made to the real file's, and then to ours.
+bool HeldCalls::serve_flags(const HeldCall& call, const OpenFile& file) {
+  using enum FileCall::Verb;
+  const auto command = static_cast<int>(call.arguments[1]);
+  const bool is_ioctl = call.number == SYS_ioctl && command == FIONBIO;
+  if (!is_ioctl && (call.number != SYS_fcntl || (command != F_GETFL && command != F_SETFL))) return false;
+  const FileCall::Verb verb = is_ioctl ? SetNonblocking : command == F_GETFL ? GetFlags : SetFlags;
+  auto wanted = static_cast<int32_t>(call.arguments[2]);
+  const int own = os::flags_of(call.thread(), static_cast<int>(call.arguments[0])) & ~O_CLOEXEC;
+  const bool is_inherited =
+      file.is_regular() ? (own & RemoteFiles::kInheritedMark) != 0 : LocalPipes::is_inherited(own);
+  if (!is_inherited ||
+      (is_ioctl && !tracer::peek(call.thread(), call.arguments[2], &wanted, sizeof wanted))) {
+    call.answer();
+    return true;
+  }
+  const int shared = file.is_regular() ? ~0 : O_NONBLOCK | O_APPEND;
+  origin_.ask(call.thread(), {.verb = verb, .descriptor = file.descriptors.at(0), .flags = wanted},
+              [=](const FileAnswer& got) {
+                if (got.result < 0) return call.answer(got.result);
+                verb == GetFlags ? call.answer((got.result & shared) | (own & ~shared)) : call.answer();
+              });
+  return true;
 }
 
 void HeldCalls::serve_on(const HeldCall& call, uint32_t stream) {
@@ -75,14 +112,6 @@ void HeldCalls::serve_regular(const HeldCall& call, int descriptor) {
                              .offset = call.arguments[1],
                              .flags = static_cast<int32_t>(call.arguments[2])},
                             [call](const FileAnswer& got) { call.answer(got.result); }));
-  }
-  if (call.number == SYS_fcntl) {  // both copies of the flags change
-    return void(origin_.ask(
-        call.thread(),
-        {.verb = FileCall::Verb::SetFlags,
-         .descriptor = descriptor,
-         .flags = static_cast<int32_t>(call.arguments[2])},
-        [call](const FileAnswer& got) { got.result < 0 ? call.answer(got.result) : call.answer(); }));
   }
   if (call.number == SYS_ioctl) {
     return void(

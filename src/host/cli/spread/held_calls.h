@@ -2,6 +2,7 @@
 
 #include "cli/spread/file_calls.h"
 #include "cli/spread/pipe_calls.h"
+#include "cli/spread/remote_files.h"
 #include "cli/spread/splices.h"
 
 namespace keyspan::spread {
@@ -10,19 +11,24 @@ namespace keyspan::spread {
 class HeldCalls {
  public:
   HeldCalls(const Launch& launch, tracer::Guest& guest, OriginCalls& origin, FileCalls& files,
-            PipeCalls& pipes);
+            PipeCalls& pipes, std::optional<RemoteFiles>& remote_files);
 
   // Call it for each forwarded file, before the tracer starts.
-  void watch(uint32_t stream, tracer::Guest::File identity) const;
+  void add(uint32_t stream, tracer::Guest::File identity) const;
 
   // False once the tracer has gone.
   bool serve(int tracer);
+
+  // Adds what to poll for.
+  void watch(std::vector<pollfd>& watched) const { splices_.watch(watched); }
 
   // Returns when to call again, as for poll.
   int look() { return splices_.look(); }
 
  private:
   void serve_death_signal(const HeldCall& call);
+  void serve_submission(const HeldCall& call, tracer::Guest::Streams streams);
+  bool serve_flags(const HeldCall& call, const OpenFile& file);
   void serve_on(const HeldCall& call, uint32_t stream);
   void serve_regular(const HeldCall& call, int descriptor);
 
@@ -31,6 +37,7 @@ class HeldCalls {
   OriginCalls& origin_;
   FileCalls& files_;
   PipeCalls& pipes_;
+  std::optional<RemoteFiles>& remote_files_;
   Splices splices_;
   const bool has_fast_pipes_;
   os::Fd listener_;

@@ -12,6 +12,9 @@ namespace {
 
 constexpr int64_t kWindowToCatchUp = 160 << 10;
 
+// The kernel's O_LARGEFILE, which `open` sets and `pipe` does not.
+constexpr int kOpenedByPath = 0100000;
+
 }  // namespace
 
 os::Fd LocalPipes::Pipe::open(int access) const {
@@ -30,6 +33,12 @@ os::Fd LocalPipes::add(uint32_t stream, bool is_input) {
   pipe.place = pipe.open(O_PATH);
   show(pipe, is_input ? 0 : POLLOUT);
   return theirs;
+}
+
+bool LocalPipes::is_inherited(int flags) { return (flags & kOpenedByPath) == 0; }
+
+bool LocalPipes::may_wait(int flags, const FileAnswer& latest) {
+  return is_inherited(flags) ? !latest.is_nonblocking : (flags & O_NONBLOCK) == 0;
 }
 
 void LocalPipes::show(Pipe& pipe, uint32_t events) {

@@ -14,13 +14,18 @@ namespace keyspan::spread {
 // reads and writes, so these only show it the real file's readiness, and show the runner when it has closed
 // its last copy. A page of zeros, the mark, makes an input readable or an output full.
 //
-// A write that is not held does go into its pipe. That late output is sent on in the pieces that it came in.
+// With --fast-pipes a write does go into its pipe. That late output is sent on in the pieces that it came in.
 class LocalPipes {
  public:
   explicit LocalPipes(Channel& channel) : channel_(channel) {}
 
   // Gives the worker's end.
   os::Fd add(uint32_t stream, bool is_input);
+
+  // By the flags of one of the worker's descriptors. One that it has opened again, as /dev/stdout, has flags
+  // of its own. The inherited one has the real file's.
+  static bool is_inherited(int flags);
+  static bool may_wait(int flags, const FileAnswer& latest);
 
   void on_flow(const Flow& flow);
 

@@ -19,10 +19,10 @@ constexpr int64_t kUsualPipeSize = 64 << 10;
 constexpr shim::SignalSet kIgnoredByDefault =
     signal_bit(SIGCHLD) | signal_bit(SIGCONT) | signal_bit(SIGURG) | signal_bit(SIGWINCH);
 
-bool may_wait(const HeldCall& call) {
-  return call.must_finish ||
-         (!call.has_flag(RWF_NOWAIT) &&
-          (os::flags_of(call.thread(), static_cast<int>(call.arguments[0])) & O_NONBLOCK) == 0);
+bool may_wait(const HeldCall& call, const FileAnswer& latest) {
+  return !call.has_flag(RWF_NOWAIT) &&
+         (call.number == SYS_vmsplice ||
+          LocalPipes::may_wait(os::flags_of(call.thread(), static_cast<int>(call.arguments[0])), latest));
 }
 
 }  // namespace
@@ -97,15 +97,15 @@ void PipeCalls::attempt(uint32_t stream, const Transfer& transfer) {
   queues_[stream].is_busy = true;
   origin_.ask(call.thread(), std::move(made), [=, this](const FileAnswer& got) {
     queues_[stream].is_busy = false;
-    const bool has_bytes = transfer.call.is_read() && got.result > 0;
-    on_result(stream, transfer, size,
-              has_bytes ? transfer.call.copy_to_caller(transfer.done, got.bytes) : got.result);
+    on_result(stream, transfer, size, got);
     advance(stream);
   });
 }
 
-void PipeCalls::on_result(uint32_t stream, Transfer transfer, int64_t asked, int64_t result) {
+void PipeCalls::on_result(uint32_t stream, Transfer transfer, int64_t asked, const FileAnswer& got) {
   const HeldCall& call = transfer.call;
+  const int64_t result =
+      call.is_read() && got.result > 0 ? call.copy_to_caller(transfer.done, got.bytes) : got.result;
   if (result == -EPIPE && call.is_write()) {
     // The local pipe is broken by now, so a call that goes on to it gets the kernel's own signal.
     if (transfer.done != 0 && call.is_alive()) syscall(SYS_tkill, call.thread(), SIGPIPE);
@@ -115,7 +115,7 @@ void PipeCalls::on_result(uint32_t stream, Transfer transfer, int64_t asked, int
   transfer.done += std::clamp<int64_t>(result, 0, asked);
   transfer.waits = result < asked;
   const bool has_input = call.is_read() && transfer.done != 0;
-  if (transfer.done == call.size() || (transfer.waits && (has_input || !may_wait(call))))
+  if (transfer.done == call.size() || (transfer.waits && (has_input || !may_wait(call, got))))
     return end(stream, transfer, -EAGAIN);
   queues_[stream].transfers.push_front(std::move(transfer));
 }
@@ -129,8 +129,7 @@ bool PipeCalls::end_if_interrupted(uint32_t stream, const Transfer& transfer) {
     const shim::SignalSet due =
         thread.pending() & ~thread.unheeded() & (thread.handled() | ~kIgnoredByDefault);
     // A freeze interrupts too, but must not cut a write short.
-    if (transfer.call.must_finish || !thread.sleeps_deeply() || (transfer.done != 0 && due == 0))
-      return false;
+    if (!thread.sleeps_deeply() || (transfer.done != 0 && due == 0)) return false;
   }
   end(stream, transfer, os::kRestartIfAsked);
   return true;

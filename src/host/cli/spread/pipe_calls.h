@@ -45,7 +45,7 @@ class PipeCalls {
   void control(const HeldCall& call, uint32_t stream);
   void advance(uint32_t stream);
   void attempt(uint32_t stream, const Transfer& transfer);
-  void on_result(uint32_t stream, Transfer transfer, int64_t asked, int64_t result);
+  void on_result(uint32_t stream, Transfer transfer, int64_t asked, const FileAnswer& got);
   bool end_if_interrupted(uint32_t stream, const Transfer& transfer);
   void end(uint32_t stream, const Transfer& transfer, std::optional<long> otherwise);
 

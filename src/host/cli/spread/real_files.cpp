@@ -8,6 +8,7 @@
 
 #include <utility>
 
+#include "cli/spread/room.h"
 #include "shim/runtime/kernel.h"
 
 namespace keyspan::spread {
@@ -72,10 +73,16 @@ int64_t RealFiles::run(FileCall& call, std::string& bytes) {
       return marked(SYS_ftruncate, file, call.size);
     case Verb::Allocate:
       return marked(SYS_fallocate, file, call.flags, call.offset, call.size);
+    case Verb::Reserve:
+      return reserve(file, call.offset, static_cast<int64_t>(call.size));
     case Verb::SetMode:
       return marked(SYS_fchmod, file, call.flags);
     case Verb::SetTimes:
       return marked(SYS_utimensat, file, nullptr, call.bytes.data(), 0);
+    case Verb::GetFlags:
+      return marked(SYS_fcntl, file, F_GETFL);
+    case Verb::SetNonblocking:
+      return marked(SYS_ioctl, file, FIONBIO, &call.flags);
     case Verb::SetFlags:
       return marked(SYS_fcntl, file, F_SETFL, call.flags & (O_APPEND | O_NONBLOCK | O_NOATIME));
     case Verb::CountUnread: {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "cli/spread/room.h"
 #include "cli/spread/without_waiting.h"
 #include "shim/runtime/kernel.h"
 
@@ -16,15 +17,6 @@ using Verb = PipeCall::Verb;
 
 constexpr uint32_t kReportedAtATime = 16 << 10;
 
-int64_t peek(int pipe, std::string& bytes) {
-  std::array<int, 2> ends{};
-  if (pipe2(ends.data(), O_CLOEXEC) != 0) return -errno;
-  const os::Fd out(ends[0]);
-  const os::Fd into(ends[1]);
-  const long size = marked(SYS_tee, pipe, into.get(), bytes.size(), SPLICE_F_NONBLOCK);
-  return size <= 0 ? size : marked(SYS_read, out.get(), bytes.data(), size);
-}
-
 }  // namespace
 
 void RealPipes::add(uint32_t stream, os::Fd file, bool is_input) {
@@ -34,11 +26,13 @@ void RealPipes::add(uint32_t stream, os::Fd file, bool is_input) {
 FileAnswer RealPipes::serve(PipeCall& call) {
   FileAnswer answer{call.number};
   answer.result = run(call, answer.bytes);
+  answer.is_nonblocking = (marked(SYS_fcntl, pipes_.at(call.stream).file.get(), F_GETFL) & O_NONBLOCK) != 0;
   return answer;
 }
 
 int64_t RealPipes::run(PipeCall& call, std::string& bytes) {
-  const int file = pipes_.at(call.stream).file.get();
+  Pipe& pipe = pipes_.at(call.stream);
+  const int file = pipe.file.get();
   switch (call.verb) {
     case Verb::Read:
     case Verb::Peek: {
@@ -47,6 +41,10 @@ int64_t RealPipes::run(PipeCall& call, std::string& bytes) {
       bytes.resize(std::max<int64_t>(result, 0));
       return result;
     }
+    case Verb::PutBack:
+      pipe.put_back.insert(0, call.bytes);
+      look(call.stream);
+      return 0;
     case Verb::Write:
       return transfer(call, call.bytes);
     case Verb::Poll:
@@ -55,7 +53,13 @@ int64_t RealPipes::run(PipeCall& call, std::string& bytes) {
     case Verb::CountUnread: {
       int count = 0;
       const long result = marked(SYS_ioctl, file, FIONREAD, &count);
-      return result < 0 ? result : count;
+      return result < 0 ? result : count + std::ssize(pipe.put_back);
+    }
+    case Verb::CountReady: {
+      if (!pipe.put_back.empty()) return std::ssize(pipe.put_back);
+      const int64_t result = pipe.late.empty() ? ready_bytes(file, pipe.direction) : -EAGAIN;
+      if (result == -EAGAIN) tell(call.stream, 0);
+      return result;
     }
     case Verb::GetSize:
       return marked(SYS_fcntl, file, F_GETPIPE_SZ);
@@ -66,10 +70,14 @@ int64_t RealPipes::run(PipeCall& call, std::string& bytes) {
 }
 
 int64_t RealPipes::transfer(const PipeCall& call, std::string& bytes) {
-  const Pipe& pipe = pipes_.at(call.stream);
+  Pipe& pipe = pipes_.at(call.stream);
+  if (const size_t size = pipe.put_back.copy(bytes.data(), bytes.size())) {
+    if (call.verb == Verb::Read) pipe.put_back.erase(0, size);
+    return static_cast<int64_t>(size);
+  }
   const int64_t result = !pipe.late.empty() ? -EAGAIN
                          : call.verb == Verb::Peek
-                             ? peek(pipe.file.get(), bytes)
+                             ? peek_at_pipe(pipe.file.get(), bytes)
                              : move_without_waiting(pipe.file.get(), pipe.direction, bytes, call.may_stop);
   if (result == -EPIPE) {
     tell(call.stream, POLLERR);
@@ -125,7 +133,7 @@ void RealPipes::look(uint32_t stream) {
   const Pipe& pipe = pipes_.at(stream);
   pollfd state{pipe.file.get(), pipe.direction};
   if (pipe.late.empty()) poll(&state, 1, 0);
-  tell(stream, state.revents);
+  tell(stream, state.revents | (pipe.put_back.empty() ? 0 : POLLIN));
 }
 
 void RealPipes::tell(uint32_t stream, uint32_t events) {

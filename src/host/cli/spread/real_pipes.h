@@ -35,6 +35,7 @@ class RealPipes {
     uint32_t told = 0;    // the events that the runner knows of
     std::deque<Data> late;
     uint32_t unreported = 0;  // of what has been written
+    std::string put_back;     // by a splice whose write has failed; the next reads get it
   };
 
   int64_t run(PipeCall& call, std::string& bytes);

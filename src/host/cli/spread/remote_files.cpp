@@ -51,6 +51,15 @@ programs::SystemCall call_behind_request(pid_t thread) {
   return call;
 }
 
+// Of the calls that come here for an inherited file, only io_submit names an offset. It waits for its
+// requests, since we do not ask for FUSE_ASYNC_DIO.
+uint64_t handle_for(const fuse_in_header& request, uint64_t handle) {
+  constexpr long kSubmit32 = 248;
+  if ((handle & kInherited) == 0) return handle;
+  const long call = call_behind_request(static_cast<pid_t>(request.pid)).number;
+  return call == SYS_io_submit || call == kSubmit32 ? handle & ~kInherited : handle;
+}
+
 // The request does not say whose lock it is, and its range may count from a stream's offset, which is 0.
 bool read_record_lock(pid_t thread, uint64_t process, LockCall& call) {
   const programs::SystemCall made = call_behind_request(thread);
@@ -82,7 +91,18 @@ tracer::Guest::File RemoteFiles::identity_of(uint32_t stream) const {
 }
 
 void RemoteFiles::catch_up() {
+  if (!close_may_unlock_) return;
   for (pollfd requests{device(), POLLIN}; poll(&requests, 1, 0) > 0; requests.fd = device()) serve();
+}
+
+void RemoteFiles::forget_size(uint32_t stream) const {
+  constexpr uint64_t kFarAway = uint64_t{1} << 62;
+  const struct {
+    fuse_out_header header;
+    fuse_notify_store_out place;
+    uint64_t bytes = 0;
+  } notice{{sizeof notice, FUSE_NOTIFY_STORE}, {kFirstFile + stream, kFarAway, sizeof notice.bytes}};
+  std::ignore = ::write(device(), &notice, sizeof notice);
 }
 
 void RemoteFiles::serve() {
@@ -152,8 +172,8 @@ void RemoteFiles::serve_file(const fuse_in_header& header, std::span<const std::
       const bool is_for_mapping = (wanted.read_flags & FUSE_READ_LOCKOWNER) == 0;
       return ask(
           header,
-          call_on(is_for_mapping ? wanted.fh & ~kInherited : wanted.fh, Verb::Read, wanted.offset,
-                  wanted.size),
+          call_on(is_for_mapping ? wanted.fh & ~kInherited : handle_for(header, wanted.fh), Verb::Read,
+                  wanted.offset, wanted.size),
           [=, this](const FileAnswer& got) { send(header.unique, 0, std::as_bytes(std::span(got.bytes))); });
     }
     case FUSE_WRITE:
@@ -202,7 +222,7 @@ void RemoteFiles::write(const fuse_in_header& header, std::span<const std::byte>
   const auto piece = parse<fuse_write_in>(body);
   const auto thread = static_cast<pid_t>(header.pid);
   const bool is_from_mapping = (piece.write_flags & FUSE_WRITE_CACHE) != 0;
-  FileCall call = call_on(piece.fh, Verb::Write, piece.offset);
+  FileCall call = call_on(handle_for(header, piece.fh), Verb::Write, piece.offset);
   if (!is_from_mapping && (piece.fh & kInherited) == 0) {
     if (const auto split = split_writes_.extract({thread, piece.fh, piece.offset}))
       return report(header, piece, split.mapped());

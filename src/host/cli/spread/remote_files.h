@@ -35,8 +35,12 @@ class RemoteFiles {
   int device() const { return device_.get(); }
   void serve();
 
-  // Serves every request that has been made.
+  // Serves every request that has been made, if one may be a close that frees a lock.
   void catch_up();
+
+  // The kernel answers an io_submit past the end that it knows of by itself. This moves that end out of the
+  // way.
+  void forget_size(uint32_t stream) const;
 
   // Fails every call, from now on.
   void disconnect() { device_ = {}; }

@@ -146,8 +146,8 @@ class Runner {
   OriginCalls origin_{channel_};
   PipeCalls pipe_calls_{launch_, origin_, pipes_};
   FileCalls file_calls_{origin_};
-  HeldCalls held_calls_{launch_, guest_, origin_, file_calls_, pipe_calls_};
   std::optional<RemoteFiles> files_;
+  HeldCalls held_calls_{launch_, guest_, origin_, file_calls_, pipe_calls_, files_};
   bool has_tracer_ = true;
   enter::Admission admission_;
   enter::Helper tracer_;
@@ -245,13 +245,14 @@ std::vector<os::Fd> Runner::forward_files() {
     if (file.way == OpenFile::Way::Reopen) continue;
     if (file.is_regular()) {
       if (!files_) files_.emplace(launch_, origin_, file_calls_);
-      held_calls_.watch(stream, files_->identity_of(stream));
+      held_calls_.add(stream, files_->identity_of(stream));
       continue;
     }
     const int end = (workers_ends[stream] = pipes_.add(stream, file.is_input())).get();
+    fcntl(end, F_SETFL, file.flags & (O_NONBLOCK | O_APPEND));
     // Or else the worker could not open /dev/stdout.
     os::must(fchown(end, launch_.rights.uid, launch_.rights.gid), "cannot give a pipe to its user");
-    held_calls_.watch(stream, tracer::identity_of(getpid(), end));
+    held_calls_.add(stream, tracer::identity_of(getpid(), end));
   }
   return workers_ends;
 }
@@ -263,6 +264,7 @@ void Runner::serve() {
                                 {files_ ? files_->device() : -1, POLLIN},
                                 {signals_.get(), POLLIN},
                                 {status_ ? events_.get() : -1, POLLPRI}};
+    held_calls_.watch(watched);
     const size_t own = watched.size();
     if (has_started_) pipes_.watch(watched);
     poller_.wait(watched, channel_.has_message() ? 0 : timeout_ms);

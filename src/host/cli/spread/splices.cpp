@@ -1,14 +1,13 @@
 #include "cli/spread/splices.h"
 
-#include <poll.h>
-#include <sys/ioctl.h>
 #include <sys/stat.h>
 
-#include <climits>
 #include <csignal>
 
 #include "cli/spread/file_calls.h"
+#include "cli/spread/local_pipes.h"
 #include "cli/spread/remote_files.h"
+#include "cli/spread/room.h"
 #include "cli/spread/thread_state.h"
 #include "cli/spread/without_waiting.h"
 #include "os/proc.h"
@@ -17,180 +16,276 @@
 namespace keyspan::spread {
 namespace {
 
-constexpr int kLookIntervalMs = 1;
-constexpr int64_t kUsualPipeSize = 64 << 10;
+using shim::raw;
 
-// What a pipe, socket or terminal is sure to take now, or -EPIPE.
-int64_t room_in(int sink, bool is_forwarded) {
-  pollfd state{sink, POLLOUT};
-  if (poll(&state, 1, 0) <= 0) return 0;
-  if ((state.revents & POLLERR) != 0) return -EPIPE;
-  if (is_forwarded) return kUsualPipeSize;  // the write waits for the rest
-  int unread = 0;
-  return ioctl(sink, FIONREAD, &unread) == 0 && unread == 0 ? std::max(fcntl(sink, F_GETPIPE_SZ), PIPE_BUF)
-                                                            : PIPE_BUF;
+// Nothing tells a filter's listener of a signal.
+constexpr int kLookIntervalMs = 8;
+
+constexpr int64_t kUsualPipeSize = 64 << 10;
+constexpr uint32_t kSpliceFlags = SPLICE_F_MOVE | SPLICE_F_NONBLOCK | SPLICE_F_MORE | SPLICE_F_GIFT;
+
+uint32_t flags_in(const HeldCall& call) {
+  return call.number == SYS_sendfile ? 0 : call.arguments[call.number == SYS_tee ? 3 : 5];
+}
+
+// By way of a pipe, so that the kernel refuses the files that it would have refused the worker.
+int64_t splice_out(int file, int64_t offset, std::string& bytes) {
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) return -errno;
+  const os::Fd out(ends[0]);
+  const os::Fd into(ends[1]);
+  if (std::ssize(bytes) > kUsualPipeSize) raw(SYS_fcntl, into.get(), F_SETPIPE_SZ, bytes.size());
+  const long size = raw(SYS_splice, file, &offset, into.get(), nullptr, bytes.size(), 0);
+  return size <= 0 ? size : raw(SYS_read, out.get(), bytes.data(), size);
 }
 
 }  // namespace
 
-void Splices::serve(const HeldCall& call, uint32_t source) {
-  const auto& words = call.arguments;
-  const auto end_of = [](long descriptor, long offset_at = 0) {
-    return End{.descriptor = static_cast<int>(descriptor), .offset_at = static_cast<uint64_t>(offset_at)};
-  };
-  const auto splice = std::make_shared<Splice>(
-      call.number == SYS_sendfile ? Splice{call, end_of(words[1], words[2]), end_of(words[0]), words[3]}
-      : call.number == SYS_tee
-          ? Splice{call, end_of(words[0]), end_of(words[1]), words[2], (words[3] & SPLICE_F_NONBLOCK) == 0}
-          : Splice{call, end_of(words[0], words[1]), end_of(words[2], words[3]), words[4],
-                   (words[5] & SPLICE_F_NONBLOCK) == 0});
-  splice->source.stream = source;
-  splice->source.is_pipe = !launch_.files[source].is_regular();
-  const int flags = os::flags_of(call.thread(), splice->source.descriptor);
-  // The kernel serves a file that has been opened again, and takes nothing in a call that it refuses.
-  if (splice->size == 0 || (flags & O_ACCMODE) == O_WRONLY ||
-      (splice->source.is_pipe ? splice->source.offset_at != 0 : (flags & RemoteFiles::kInheritedMark) == 0))
-    return call.answer();
-  if (!examine(*splice)) return call.answer(-errno);
-  if (splice->source.is_pipe || splice->source.offset) return read(splice);
-  seek(*splice, 0, SEEK_CUR, [=, this](const FileAnswer& got) {
-    splice->source.offset = got.result;
-    got.result < 0 ? end(splice, got.result) : read(splice);
+void Splices::serve(const HeldCall& call) {
+  const auto splice = std::make_shared<Splice>(parse(call));
+  const auto [source, sink] = std::tie(splice->source, splice->sink);
+  examine(call.thread(), source);
+  examine(call.thread(), sink);
+  const auto suits_kernel = [](const End& end) { return !end.stream || is_opened_again(end); };
+  const bool is_for_kernel = suits_kernel(source) && suits_kernel(sink);
+  // The kernel keeps a pipe locked while it waits for RemoteFiles, so we must never touch that one.
+  for (const End* end : {&source, &sink}) {
+    if (end->is_pipe && is_kernels_.try_emplace(end->identity, is_for_kernel).first->second != is_for_kernel)
+      return call.answer(-EINVAL);
+  }
+  if (is_for_kernel || (splice->size == 0 && call.number != SYS_copy_file_range)) return call.answer();
+  if (const long error = check(*splice); error != 0 || splice->size == 0) return call.answer(error);
+  if (source.is_sequential || source.offset) return advance(splice);
+  seek(*splice, 0, SEEK_CUR, [=, this](int64_t offset) {
+    splice->source.offset = offset;
+    offset < 0 ? finish(splice, -EINVAL) : advance(splice);
   });
 }
 
-// Sets errno if it gives false.
-bool Splices::examine(Splice& splice) const {
-  const auto fail = [](int error) { return (errno = error) == 0; };
-  const HeldCall& call = splice.call;
-  End& sink = splice.sink;
-  const tracer::Guest::File file = tracer::identity_of(call.thread(), sink.descriptor);
-  const int flags = os::flags_of(call.thread(), sink.descriptor);
-  if (file == tracer::Guest::File{} || (flags & O_ACCMODE) == O_RDONLY) return fail(EBADF);
-  if (const auto found = guest_.streams.find(file); found != guest_.streams.end())
-    sink.stream = found->second.first;
-  if (sink.stream && launch_.files[*sink.stream].is_regular()) {  // to close a copy would wait for ourselves
-    if ((flags & RemoteFiles::kInheritedMark) == 0) return fail(EINVAL);
+Splices::Splice Splices::parse(const HeldCall& call) {
+  const auto& words = call.arguments;
+  const auto [source, sink] = tracer::Guest::ends_of_splice(call);
+  Splice splice{call, {POLLIN, source}, {POLLOUT, sink}};
+  if (call.number == SYS_tee) {
+    splice.size = words[2];
+  } else if (call.number == SYS_sendfile) {
+    std::tie(splice.source.offset_at, splice.size) = std::tie(words[2], words[3]);
   } else {
-    splice.copy = tracer::copy_descriptor(call.thread(), sink.descriptor);
-    struct stat status{};
-    if (fstat(splice.copy.get(), &status) != 0) return fail(EINVAL);
-    sink.is_pipe = S_ISFIFO(status.st_mode);
-    splice.sink_has_limit = sink.is_pipe || S_ISSOCK(status.st_mode) || isatty(splice.copy.get()) != 0;
+    std::tie(splice.source.offset_at, splice.sink.offset_at, splice.size) =
+        std::tie(words[1], words[3], words[4]);
   }
-  if (sink.is_pipe && sink.offset_at != 0) return fail(ESPIPE);
-  const bool has_right_ends = call.number == SYS_sendfile ? !splice.source.is_pipe
-                              : call.number == SYS_tee    ? sink.is_pipe
-                                                          : splice.source.is_pipe || sink.is_pipe;
-  if (!has_right_ends || splice.size < 0 || call.is_32_bit() || (!sink.is_pipe && (flags & O_APPEND) != 0))
-    return fail(EINVAL);
-  for (End* end : {&splice.source, &sink}) {
+  splice.size = std::min<uint64_t>(splice.size, HeldCall::kLargestTransfer);
+  splice.may_wait = (flags_in(call) & SPLICE_F_NONBLOCK) == 0;
+  return splice;
+}
+
+void Splices::examine(pid_t thread, End& end) const {
+  end.identity = tracer::identity_of(thread, end.descriptor);
+  end.flags = os::flags_of(thread, end.descriptor);
+  if (const auto found = guest_.streams.find(end.identity); found != guest_.streams.end())
+    end.stream = found->second.first;
+  end.is_regular = end.stream && launch_.files[*end.stream].is_regular();
+  if (end.is_regular) return;
+  end.copy = tracer::copy_descriptor(thread, end.descriptor);
+  struct statx status{};  // a user's FUSE mount tells root nothing, and counts as a regular file's
+  statx(end.copy.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE, &status);
+  end.is_regular = S_ISREG(status.stx_mode) || status.stx_mask == 0;
+  end.is_pipe = S_ISFIFO(status.stx_mode);
+  end.is_sequential =
+      end.is_pipe || S_ISSOCK(status.stx_mode) || (!end.is_regular && isatty(end.copy.get()) != 0);
+}
+
+bool Splices::is_opened_again(const End& end) {
+  return end.stream && end.is_regular && (end.flags & RemoteFiles::kInheritedMark) == 0;
+}
+
+// Reads the offsets too. Gives 0 or -errno.
+long Splices::check(Splice& splice) {
+  const auto [call, source, sink] = std::tie(splice.call, splice.source, splice.sink);
+  for (End* end : {&source, &sink}) {
+    if (end->identity == tracer::Guest::File{} || (end->flags & O_PATH) != 0 ||
+        (end->flags & O_ACCMODE) == (end == &sink ? O_RDONLY : O_WRONLY))
+      return -EBADF;
+    if (is_opened_again(*end)) return -EINVAL;  // only the worker can move its offset
     if (end->offset_at == 0) continue;
-    if (!tracer::peek(call.thread(), end->offset_at, &end->offset.emplace(), sizeof(int64_t)))
-      return fail(EFAULT);
-    if (end->offset < 0) return fail(EINVAL);
+    if (end->is_pipe && call.number != SYS_copy_file_range) return -ESPIPE;
+    if (!tracer::peek(call.thread(), end->offset_at, &end->offset.emplace(), call.size_of_offset()))
+      return -EFAULT;
+    if (end->offset < 0 || end->offset > INT64_MAX - splice.size || end->is_sequential) return -EINVAL;
   }
-  splice.may_wait &= (flags & O_NONBLOCK) == 0 || !splice.sink_has_limit;
-  return true;
+  const bool appends = !sink.is_pipe && (sink.flags & O_APPEND) != 0;
+  if (call.number == SYS_copy_file_range) {
+    const bool overlaps = source.identity == sink.identity &&
+                          source.offset.has_value() == sink.offset.has_value() &&
+                          std::abs(splice.position(source) - splice.position(sink)) < splice.size;
+    if (flags_in(call) != 0 || !source.is_regular || !sink.is_regular || overlaps) return -EINVAL;
+    return appends ? -EBADF : 0;
+  }
+  const bool has_right_ends = call.number == SYS_sendfile
+                                  ? !source.is_pipe && (sink.is_pipe || !source.is_sequential)
+                              : call.number == SYS_tee ? source.is_pipe && sink.is_pipe
+                                                       : source.is_pipe || sink.is_pipe;
+  return has_right_ends && !appends && (flags_in(call) & ~kSpliceFlags) == 0 ? 0 : -EINVAL;
 }
 
-void Splices::step(const Shared& splice, const End& end, long number, int flags, HeldCall::Done done) {
-  HeldCall step = splice->call.step(
-      {number,
-       {end.descriptor, reinterpret_cast<long>(splice->bytes.data()), std::ssize(splice->bytes),
-        end.offset ? *end.offset + splice->done : -1, 0, flags | (splice->may_wait ? 0 : RWF_NOWAIT)}},
-      std::move(done));
-  step.must_finish = step.is_write() && splice->must_finish();
-  serve_(step, *end.stream);
+void Splices::advance(const Shared& splice) {
+  const int64_t most = std::min(splice->size - splice->done, Channel::kLargestPiece);
+  if (splice->source.is_sequential) {
+    measure(splice, splice->source, most, [=, this](int64_t unread) {
+      measure(splice, splice->sink, unread, std::bind_front(&Splices::read, this, splice));
+    });
+  } else if (splice->sink
+                 .is_sequential) {  // a file fills whatever room there is, so nothing need be sure of it
+    measure(splice, splice->sink, most,
+            [=, this](int64_t room) { read(splice, std::min(most, std::max(room, kUsualPipeSize))); });
+  } else {
+    read(splice, most);
+  }
 }
 
-void Splices::read(const Shared& splice) {
-  const int64_t room = splice->sink_has_limit ? room_in(splice->copy.get(), splice->sink.stream.has_value())
-                                              : Channel::kLargestPiece;
-  if (room <= 0) return room == 0 ? wait_for_room(splice) : on_written(splice, room);
-  // A regular file fills whatever room there is, so nothing need be sure of it.
-  const int64_t most = splice->source.is_pipe || splice->sink.stream ? room : Channel::kLargestPiece;
-  splice->bytes.resize(std::min({splice->size - splice->done, most, Channel::kLargestPiece}));
-  step(splice, splice->source, SYS_preadv2, splice->call.number == SYS_tee ? HeldCall::kPeek : 0,
-       [=, this](std::optional<long> result) {
-         if (result.value_or(-EBADF) <= 0) return end(splice, result.value_or(-EBADF));
-         splice->bytes.resize(*result);
-         write(splice);
-       });
+// Calls `then` with what the end can give or take, unless that is nothing.
+void Splices::measure(const Shared& splice, const End& end, int64_t most, const Then& then) {
+  const auto hear = [=, this, &end](const FileAnswer& got) {
+    if (end.is_sequential) {
+      splice->may_wait &= end.stream ? LocalPipes::may_wait(end.flags, got) : (end.flags & O_NONBLOCK) == 0;
+    }
+    got.result > 0 ? then(std::min(got.result, most)) : on_failure(splice, end, got.result);
+  };
+  const pid_t thread = splice->call.thread();
+  const int64_t offset = splice->position(end);
+  if (!end.stream) {
+    hear({.result = end.is_sequential ? ready_bytes(end.copy.get(), end.direction) : as_user(*splice, [&] {
+            return reserve(end.copy.get(), offset, most);
+          })});
+  } else if (end.is_sequential) {
+    origin_.ask(thread, PipeCall{.verb = PipeCall::Verb::CountReady, .stream = *end.stream}, hear);
+  } else {
+    origin_.ask(thread,
+                {.verb = FileCall::Verb::Reserve,
+                 .descriptor = launch_.files[*end.stream].descriptors.at(0),
+                 .offset = offset,
+                 .size = static_cast<uint64_t>(most)},
+                hear);
+  }
+}
+
+// Reads the source into the bytes, or writes them to the sink.
+void Splices::move(const Shared& splice, const End& end, const Then& then) {
+  std::string& bytes = splice->bytes;
+  const int64_t offset = splice->position(end);
+  const bool reads = end.direction == POLLIN;
+  const bool peeks = reads && splice->call.number == SYS_tee;
+  if (!splice->call.is_alive()) return;
+  if (end.stream) {
+    const programs::SystemCall step{reads ? SYS_preadv2 : SYS_pwritev2,
+                                    {end.descriptor, reinterpret_cast<long>(bytes.data()), std::ssize(bytes),
+                                     offset, 0, RWF_NOWAIT | (peeks ? HeldCall::kPeek : 0)}};
+    return serve_(
+        splice->call.step(step, [then](std::optional<long> result) { then(result.value_or(-EPIPE)); }),
+        *end.stream);
+  }
+  then(as_user(*splice, [&, file = end.copy.get()]() -> int64_t {
+    if (peeks) return peek_at_pipe(file, bytes);
+    if (end.is_sequential) return move_without_waiting(file, end.direction, bytes, false);
+    const iovec all{bytes.data(), bytes.size()};
+    return reads ? splice_out(file, offset, bytes) : raw(SYS_pwritev2, file, &all, 1, offset, 0, 0);
+  }));
+}
+
+void Splices::read(const Shared& splice, int64_t size) {
+  splice->bytes.resize(size);
+  move(splice, splice->source, [=, this](int64_t result) {
+    splice->bytes.resize(std::clamp<int64_t>(result, 0, size));
+    result > 0 ? write(splice) : on_failure(splice, splice->source, result);
+  });
 }
 
 void Splices::write(const Shared& splice) {
-  if (splice->sink.stream) {
-    return step(splice, splice->sink, SYS_pwritev2, 0,
-                [=, this](std::optional<long> result) { on_written(splice, result.value_or(-EPIPE)); });
-  }
-  const long result = write_here(*splice);
-  signal_if_too_large(splice->call.thread(), result);
-  result == -EAGAIN ? wait_for_room(splice) : on_written(splice, result);
+  move(splice, splice->sink, [=, this](int64_t result) {
+    // The sink had a reader when the source had these bytes. So the call came first, and they go unread.
+    if (result == -EPIPE && splice->must_finish()) result = std::ssize(splice->bytes);
+    if (result <= 0) return on_failure(splice, splice->sink, result);
+    splice->done += result;
+    splice->bytes.erase(0, result);
+    if (splice->must_finish()) return write(splice);
+    if (splice->source.is_sequential || splice->sink.is_pipe || splice->done >= splice->size)
+      return finish(splice, 0);
+    splice->bytes.empty() ? advance(splice) : write(splice);
+  });
 }
 
-// With the user's rights and limit.
-long Splices::write_here(Splice& splice) const {
+// The error is 0 at the source's end.
+void Splices::on_failure(const Shared& splice, const End& end, long error) {
+  const HeldCall& call = splice->call;
+  if (!call.is_alive()) return;
+  if (error == -EAGAIN && end.is_sequential && (splice->may_wait || splice->must_finish())) {
+    splice->awaited = {end.copy.get(), end.direction};
+    return waiting_.push_back(splice);
+  }
+  if (error == -EPIPE) syscall(SYS_tkill, call.thread(), SIGPIPE);
+  if (!end.stream || splice->bytes.empty()) signal_if_too_large(call.thread(), error);  // or FileCalls has
+  if (const std::optional<uint32_t> stream = splice->source.stream; stream && splice->must_finish()) {
+    origin_.ask(0, PipeCall{.verb = PipeCall::Verb::PutBack, .stream = *stream, .bytes = splice->bytes},
+                [](const FileAnswer&) {});
+  }
+  finish(splice, error);
+}
+
+void Splices::watch(std::vector<pollfd>& watched) const {
+  for (const Shared& splice : waiting_) watched.push_back(splice->awaited);
+}
+
+int Splices::look() {
+  for (const Shared& splice : std::exchange(waiting_, {})) {
+    if (!splice->call.is_alive()) continue;
+    if (!splice->must_finish() && ThreadState(splice->call.thread()).sleeps_deeply()) {
+      finish(splice, os::kRestartIfAsked);  // see PipeCalls::end_if_interrupted
+    } else if (poll(&splice->awaited, 1, 0) <= 0) {
+      waiting_.push_back(splice);
+    } else {
+      splice->bytes.empty() ? advance(splice) : write(splice);
+    }
+  }
+  return waiting_.empty() ? -1 : kLookIntervalMs;
+}
+
+void Splices::finish(const Shared& splice, long otherwise) {
+  const HeldCall& call = splice->call;
+  const auto answer = [=](int64_t) {
+    for (End* end : {&splice->source, &splice->sink}) end->copy = {};
+    splice->call.answer(splice->done != 0 ? splice->done : otherwise);
+  };
+  if (splice->done == 0) return answer(0);
+  for (const End* end : {&splice->source, &splice->sink}) {
+    const int64_t offset = splice->position(*end);
+    if (end->offset_at != 0 && call.is_alive())
+      tracer::poke(call.thread(), end->offset_at, &offset, call.size_of_offset());
+  }
+  if (!splice->source.offset || splice->source.offset_at != 0) return answer(0);
+  seek(*splice, splice->position(splice->source), SEEK_SET, answer);
+}
+
+void Splices::seek(const Splice& splice, int64_t offset, int origin, const Then& then) {
+  const End& source = splice.source;
+  if (!source.stream)
+    return then(as_user(splice, [&] { return raw(SYS_lseek, source.copy.get(), offset, origin); }));
+  const int descriptor = launch_.files[*source.stream].descriptors.at(0);
+  origin_.ask(splice.call.thread(),
+              {.verb = FileCall::Verb::Seek, .descriptor = descriptor, .offset = offset, .flags = origin},
+              [then](const FileAnswer& got) { then(got.result); });
+}
+
+// With the user's rights, and the caller's limit on file sizes.
+int64_t Splices::as_user(const Splice& splice, const std::function<int64_t()>& work) const {
   const Rights& rights = launch_.rights;
   rlimit own{};
   getrlimit(RLIMIT_FSIZE, &own);
   const rlimit users{std::min(size_limit_of(splice.call.thread()), own.rlim_max), own.rlim_max};
   if (setrlimit(RLIMIT_FSIZE, &users) != 0 || setresuid(rights.uid, rights.uid, 0) != 0) return -errno;
-  const iovec all{splice.bytes.data(), splice.bytes.size()};
-  const int64_t offset = splice.sink.offset ? *splice.sink.offset + splice.done : -1;
-  const long result = splice.sink_has_limit
-                          ? move_without_waiting(splice.copy.get(), POLLOUT, splice.bytes, false)
-                          : shim::raw(SYS_pwritev2, splice.copy.get(), &all, 1, offset, 0, 0);
+  const int64_t result = work();
   std::ignore = setresuid(0, 0, 0);
   setrlimit(RLIMIT_FSIZE, &own);
   return result;
-}
-
-void Splices::on_written(const Shared& splice, long result) {
-  if (!splice->call.is_alive()) return;
-  if (result == -EPIPE) syscall(SYS_tkill, splice->call.thread(), SIGPIPE);
-  if (result <= 0) return end(splice, result);
-  splice->done += result;
-  splice->bytes.erase(0, result);
-  if (splice->must_finish()) return write(splice);
-  if (splice->source.is_pipe || splice->sink.is_pipe || splice->done == splice->size) return end(splice, 0);
-  splice->bytes.empty() ? read(splice) : write(splice);
-}
-
-void Splices::wait_for_room(const Shared& splice) {
-  if (!splice->call.is_alive()) return;
-  if (!splice->must_finish()) {
-    if (!splice->may_wait) return end(splice, -EAGAIN);
-    if (ThreadState(splice->call.thread()).sleeps_deeply()) return end(splice, os::kRestartIfAsked);
-  }
-  waiting_.push_back(splice);
-}
-
-int Splices::look() {
-  for (const Shared& splice : std::exchange(waiting_, {}))
-    splice->bytes.empty() ? read(splice) : write(splice);
-  return waiting_.empty() ? -1 : kLookIntervalMs;
-}
-
-void Splices::end(const Shared& splice, long otherwise) {
-  const HeldCall& call = splice->call;
-  splice->copy = {};
-  if (splice->done == 0) return call.answer(otherwise);
-  for (const End* end : {&splice->source, &splice->sink}) {
-    const int64_t offset = end->offset.value_or(0) + splice->done;
-    if (end->offset_at != 0 && call.is_alive())
-      tracer::poke(call.thread(), end->offset_at, &offset, sizeof offset);
-  }
-  if (!splice->source.offset || splice->source.offset_at != 0) return call.answer(splice->done);
-  seek(*splice, *splice->source.offset + splice->done, SEEK_SET,
-       [splice](const FileAnswer&) { splice->call.answer(splice->done); });
-}
-
-void Splices::seek(const Splice& splice, int64_t offset, int origin, OriginCalls::Done done) {
-  const int descriptor = launch_.files.at(splice.source.stream.value_or(0)).descriptors.at(0);
-  origin_.ask(splice.call.thread(),
-              {.verb = FileCall::Verb::Seek, .descriptor = descriptor, .offset = offset, .flags = origin},
-              std::move(done));
 }
 
 }  // namespace keyspan::spread

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <poll.h>
+
 #include <memory>
 
 #include "cli/spread/held_call.h"
@@ -9,10 +11,11 @@
 
 namespace keyspan::spread {
 
-// Serves splice, sendfile and tee from a forwarded file, as reads and writes.
+// Serves splice, sendfile, tee and copy_file_range as reads and writes, if either end is forwarded. No step
+// waits for its file: the whole call does, between steps.
 //
-// A regular file is read at an offset, which then moves by what was written. A pipe cannot take bytes back.
-// So it is read only for as much as the sink has room for, and all of that is written.
+// A file is read at an offset, which then moves by what was written. A pipe cannot take bytes back. So it is
+// read only for as much as the sink has room for, and all of that is written.
 class Splices {
  public:
   // Serves a call on one of the forwarded files.
@@ -21,18 +24,27 @@ class Splices {
   Splices(const Launch& launch, const tracer::Guest& guest, OriginCalls& origin, Serve serve)
       : launch_(launch), guest_(guest), origin_(origin), serve_(std::move(serve)) {}
 
-  void serve(const HeldCall& call, uint32_t source);
+  void serve(const HeldCall& call);
 
-  // Goes on with those that wait for room. Returns when to call again, as for poll.
+  // Adds what the calls wait for.
+  void watch(std::vector<pollfd>& watched) const;
+
+  // Goes on with those that need wait no longer. Returns when to call again, as for poll.
   int look();
 
  private:
   struct End {
+    short direction = 0;             // POLLIN for the source, and POLLOUT for the sink
     int descriptor = -1;             // the worker's
-    std::optional<uint32_t> stream;  // if it is forwarded
     uint64_t offset_at = 0;          // in the worker's memory
     std::optional<int64_t> offset;   // as the call began
+    std::optional<uint32_t> stream;  // if it is forwarded
+    tracer::Guest::File identity;
+    os::Fd copy;  // none of a forwarded regular file, whose close would wait for ourselves
+    int flags = 0;
+    bool is_regular = false;
     bool is_pipe = false;
+    bool is_sequential = false;  // a pipe, socket or terminal
   };
 
   struct Splice {
@@ -41,30 +53,36 @@ class Splices {
     End sink;
     int64_t size = 0;
     bool may_wait = true;
-    os::Fd copy;  // of the sink, unless that is a forwarded regular file
-    bool sink_has_limit = false;
     std::string bytes;  // read, and not yet written
     int64_t done = 0;
+    pollfd awaited{};
 
-    bool must_finish() const { return source.is_pipe && call.number != SYS_tee && !bytes.empty(); }
+    bool must_finish() const { return source.is_sequential && call.number != SYS_tee && !bytes.empty(); }
+    int64_t position(const End& end) const { return end.offset ? *end.offset + done : -1; }
   };
   using Shared = std::shared_ptr<Splice>;
+  using Then = std::function<void(int64_t result)>;
 
-  bool examine(Splice& splice) const;
-  void step(const Shared& splice, const End& end, long number, int flags, HeldCall::Done done);
-  void read(const Shared& splice);
+  static Splice parse(const HeldCall& call);
+  void examine(pid_t thread, End& end) const;
+  static bool is_opened_again(const End& end);
+  static long check(Splice& splice);
+  void advance(const Shared& splice);
+  void measure(const Shared& splice, const End& end, int64_t most, const Then& then);
+  void move(const Shared& splice, const End& end, const Then& then);
+  void read(const Shared& splice, int64_t size);
   void write(const Shared& splice);
-  long write_here(Splice& splice) const;
-  void on_written(const Shared& splice, long result);
-  void wait_for_room(const Shared& splice);
-  void end(const Shared& splice, long otherwise);
-  void seek(const Splice& splice, int64_t offset, int origin, OriginCalls::Done done);
+  void on_failure(const Shared& splice, const End& end, long error);
+  void finish(const Shared& splice, long otherwise);
+  void seek(const Splice& splice, int64_t offset, int origin, const Then& then);
+  int64_t as_user(const Splice& splice, const std::function<int64_t()>& work) const;
 
   const Launch& launch_;
   const tracer::Guest& guest_;
   OriginCalls& origin_;
   const Serve serve_;
   std::vector<Shared> waiting_;
+  std::map<tracer::Guest::File, bool> is_kernels_;  // for each pipe that has been spliced
 };
 
 }  // namespace keyspan::spread

@@ -1,13 +1,14 @@
 #include "cli/spread/without_waiting.h"
 
+#include <fcntl.h>
 #include <poll.h>
-#include <sys/time.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
 #include <array>
 #include <csignal>
 
+#include "os/fd.h"
 #include "shim/runtime/kernel.h"
 
 namespace keyspan::spread {
@@ -22,7 +23,7 @@ class Interruption {
     struct sigaction action{};
     action.sa_flags = SA_SIGINFO;
     action.sa_sigaction = [](int number, siginfo_t* info, void*) {
-      if (number != SIGALRM || info->si_code != SI_KERNEL) caught[number] = *info;
+      if (number != SIGALRM || info->si_code != SI_TIMER) caught[number] = *info;
     };
     sigaction(signal, &action, nullptr);
     caught[signal] = {};
@@ -43,20 +44,24 @@ class Interruption {
   int signal_;
 };
 
-// While it lasts, no call sleeps for long.
+// While it lasts, no call sleeps for long. Its signal is for the thread, and so merges with none that is sent
+// to the process.
 class Deadline {
  public:
-  Deadline() { repeat({.tv_usec = 5000}); }
+  Deadline() {
+    constexpr timespec kInterval{.tv_nsec = 5'000'000};
+    constexpr itimerspec kAgainAndAgain{kInterval, kInterval};
+    sigevent event{.sigev_signo = SIGALRM, .sigev_notify = SIGEV_THREAD_ID};
+    event._sigev_un._tid = gettid();
+    shim::raw(SYS_timer_create, CLOCK_MONOTONIC, &event, &timer_);
+    shim::raw(SYS_timer_settime, timer_, 0, &kAgainAndAgain, nullptr);
+  }
   Deadline(const Deadline&) = delete;
-  ~Deadline() { repeat({}); }
+  ~Deadline() { shim::raw(SYS_timer_delete, timer_); }
 
  private:
-  static void repeat(timeval interval) {
-    const itimerval timer{interval, interval};
-    setitimer(ITIMER_REAL, &timer, nullptr);
-  }
-
   Interruption alarm_{SIGALRM};
+  int timer_ = -1;
 };
 
 }  // namespace
@@ -78,6 +83,15 @@ int64_t move_without_waiting(int file, short direction, std::span<char> bytes, b
   if (pollfd ready{file, direction}; poll(&ready, 1, 0) <= 0) return -EAGAIN;
   const Deadline deadline;
   return move(0);
+}
+
+int64_t peek_at_pipe(int pipe, std::span<char> bytes) {
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) return -errno;
+  const os::Fd out(ends[0]);
+  const os::Fd into(ends[1]);
+  const long size = shim::marked(SYS_tee, pipe, into.get(), bytes.size(), SPLICE_F_NONBLOCK);
+  return size <= 0 ? size : shim::marked(SYS_read, out.get(), bytes.data(), size);
 }
 
 }  // namespace keyspan::spread

@@ -94,7 +94,6 @@ os::Fd open_file(const OpenFile& file, uint32_t stream, os::Fd pipe, int remote_
       shim::marked(SYS_fstat, opened, &status);  // a mapping needs its size
     return os::Fd(os::must(shim::to_libc(opened), "cannot open a forwarded file"));
   }
-  fcntl(pipe.get(), F_SETFL, file.flags & (O_NONBLOCK | O_APPEND));
   return pipe;
 }
 
