@@ -760,3 +760,9 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [On Linux 6.12 a dump ended at seven lost pages in a row](bugs/dump-stops-at-lost-pages.md)
 - [A node that refuses new connections is expelled without hearing so](bugs/knock-cuts-council.md)
 - [Checks that had been loosened, or had stopped reaching their subject](bugs/checks-made-strict-again.md)
+- [`io_submit` read the wrong bytes of a forwarded file, and was then refused](bugs/spread-aio-wrong-bytes.md)
+- [A stand-in lost a SIGALRM for its worker](bugs/spread-alarm-is-swallowed.md)
+- [`copy_file_range` failed on a forwarded file](bugs/spread-copy-range-refused.md)
+- [A spread worker's failed `splice` lost its bytes](bugs/spread-failed-splice-takes.md)
+- [Some of a spread worker's writes to a pipe returned before their bytes arrived](bugs/spread-pipe-comes-late.md)
+- [`O_NONBLOCK` on a forwarded pipe was the worker's alone](bugs/spread-pipe-flags-not-shared.md)
