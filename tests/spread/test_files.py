@@ -225,3 +225,28 @@ def test_a_loose_file_is_read_and_written_at_one_offset(cluster, folder):
         os.write(22, b"!")
         say(open("data").read())
     """, "--loose-files")
+
+
+def test_a_workers_buffers_may_be_untouched_mappings_of_its_input(cluster, folder):
+    agree(cluster, folder, """
+        os.system("seq 200000 >data; : >log"); out, into = pipe(); os.write(into, b"ab")
+        say(wait(start(f'''
+        import mmap
+        def fresh(size): return mmap.mmap(0, size, mmap.MAP_PRIVATE)
+        say(os.write(1, fresh(20)), os.write(9, fresh(0)))
+        say(os.readv({out}, [pages := fresh(9)]), pages[:], os.preadv(0, [pages := fresh(9)], 99999), pages[:])
+        ''', lambda: (os.dup2(os.open("data", 0), 0), os.dup2(os.open("log", os.O_WRONLY), 9)))))
+        os.system("cksum log")
+    """)
+
+
+def test_a_loose_file_for_reading_and_writing_keeps_its_offset(cluster, folder):
+    agree(cluster, folder, """
+        with open("data", "w") as file: file.write("0123456789")
+        def prepare():
+            os.dup2(os.open("data", os.O_RDWR), 20); os.dup2(20, 21); os.lseek(20, 4, 0)
+        os.dup2(os.open("data", os.O_WRONLY | os.O_APPEND), 22)
+        wait(start("say(os.read(20, 2), os.read(21, 1)); os.write(20, b'x'); os.write(22, b'end')", prepare))
+        os.write(22, b"!")
+        say(open("data").read())
+    """, "--loose-files")

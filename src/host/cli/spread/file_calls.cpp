@@ -19,28 +19,39 @@ void FileCalls::serve(Transfer transfer) {
 void FileCalls::carry_on() {
   const auto& [call, descriptor, offset, appends, done] = transfers_.front();
   const int64_t size = std::min(Channel::kLargestPiece, call.size() - done);
-  FileCall made{.verb = FileCall::Verb::Read,
-                .descriptor = descriptor,
-                .offset = offset.value_or(-1) + (call.is_read() ? done : 0),
-                .size = static_cast<uint64_t>(size)};
-  if (call.is_write()) {
-    const int64_t copied = call.copy_from_caller(done, size, made.bytes);
-    made.verb = copied == size && done + size < call.size() ? FileCall::Verb::Collect : FileCall::Verb::Write;
-    made.size = done;
-    made.flags = appends ? O_APPEND : 0;
-  }
-  const bool is_last = made.verb == FileCall::Verb::Write;
-  origin_.ask(call.thread(), std::move(made), [=, this](const FileAnswer& got) {
-    Transfer& first = transfers_.front();
-    if (first.call.is_read()) {
-      const int64_t result = got.result > 0 ? first.call.copy_to_caller(first.done, got.bytes) : got.result;
-      first.done += std::clamp<int64_t>(result, 0, size);
-      if (result < size || first.done == first.call.size()) return end(first.done != 0 ? first.done : result);
-    } else if (is_last || got.result < 0) {
-      return end(got.result == 0 && size != 0 ? -EFAULT : got.result);
-    } else {
-      first.done += size;
-    }
+  if (call.is_read()) return read({.descriptor = descriptor, .offset = offset.value_or(-1) + done}, size);
+  copier_.fetch(call, done, size, [=, this](int64_t, std::string& bytes) {
+    const Transfer& first = transfers_.front();
+    write({.descriptor = first.descriptor,
+           .offset = first.offset.value_or(-1),
+           .flags = first.appends ? O_APPEND : 0,
+           .bytes = std::move(bytes)},
+          size);
+  });
+}
+
+void FileCalls::read(FileCall made, int64_t size) {
+  Transfer& first = transfers_.front();
+  const auto count = [=, this, &first](int64_t result, const std::string&) {
+    first.done += std::clamp<int64_t>(result, 0, size);
+    result < size || first.done == first.call.size() ? end(first.done != 0 ? first.done : result)
+                                                     : carry_on();
+  };
+  made.verb = FileCall::Verb::Read;
+  made.size = size;
+  origin_.ask(first.call.thread(), std::move(made), [=, this, &first](const FileAnswer& got) {
+    got.result > 0 ? copier_.store(first.call, first.done, got.bytes, count) : count(got.result, {});
+  });
+}
+
+void FileCalls::write(FileCall made, int64_t size) {
+  Transfer& first = transfers_.front();
+  const bool is_last = std::ssize(made.bytes) != size || first.done + size == first.call.size();
+  made.verb = is_last ? FileCall::Verb::Write : FileCall::Verb::Collect;
+  made.size = first.done;
+  origin_.ask(first.call.thread(), std::move(made), [=, this, &first](const FileAnswer& got) {
+    if (is_last || got.result < 0) return end(got.result == 0 && size != 0 ? -EFAULT : got.result);
+    first.done += size;
     carry_on();
   });
 }

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "cli/spread/held_call.h"
+#include "cli/spread/copier.h"
 #include "cli/spread/origin_calls.h"
 
 namespace keyspan::spread {
@@ -22,15 +22,18 @@ class FileCalls {
     int64_t done = 0;
   };
 
-  explicit FileCalls(OriginCalls& origin) : origin_(origin) {}
+  FileCalls(OriginCalls& origin, Copier& copier) : origin_(origin), copier_(copier) {}
 
   void serve(Transfer transfer);
 
  private:
   void carry_on();
+  void read(FileCall made, int64_t size);
+  void write(FileCall made, int64_t size);
   void end(int64_t result);
 
   OriginCalls& origin_;
+  Copier& copier_;
   std::deque<Transfer> transfers_;  // only the first is under way, so that pieces do not pile up
 };
 

@@ -4,6 +4,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include "cli/enter/enter.h"
 #include "cli/spread/program.h"
@@ -21,6 +22,10 @@ void run_guest(const char* run_dir, bool needs_allocation);
 // Fills in what the calling process would pass on through an exec. Throws what cannot be carried.
 void survey_process(Launch& launch);
 std::vector<OpenFile> survey_files(const Plan& plan);
+
+// For the runner. It changes the calling thread's user alone, since libc's function would wait for the
+// Copier.
+inline bool act_as(uid_t user) { return syscall(SYS_setresuid, user, user, 0) == 0; }
 
 // For rt_sigaction. libc's own function passes over the two signals that it keeps for itself.
 struct KernelAction {

@@ -90,22 +90,33 @@ void PipeCalls::attempt(uint32_t stream, const Transfer& transfer) {
   const int64_t size =
       std::min(left, transfer.waits && call.is_write() ? kUsualPipeSize : Channel::kLargestPiece);
   made.size = size;
-  if (!call.is_alive() || (call.is_write() && call.copy_from_caller(transfer.done, size, made.bytes) <= 0))
-    return end(stream, transfer, -EFAULT);
+  if (!call.is_alive()) return end(stream, transfer, -EFAULT);
   made.may_stop = launch_.files[stream].is_terminal && (ThreadState(call.thread()).unheeded() &
                                                         signal_bit(call.is_read() ? SIGTTIN : SIGTTOU)) == 0;
   queues_[stream].is_busy = true;
-  origin_.ask(call.thread(), std::move(made), [=, this](const FileAnswer& got) {
+  const auto done = [=, this](const FileAnswer& got) {
     queues_[stream].is_busy = false;
     on_result(stream, transfer, size, got);
     advance(stream);
+  };
+  if (call.is_read()) return ask(transfer, made, done);
+  copier_.fetch(call, transfer.done, size, [=, this](int64_t copied, std::string& bytes) mutable {
+    made.bytes = std::move(bytes);
+    copied > 0 ? ask(transfer, std::move(made), done) : done({.result = -EFAULT});
+  });
+}
+
+void PipeCalls::ask(const Transfer& transfer, PipeCall made, const OriginCalls::Done& done) {
+  origin_.ask(transfer.call.thread(), std::move(made), [=, this](const FileAnswer& got) {
+    if (transfer.call.is_write() || got.result <= 0) return done(got);
+    copier_.store(transfer.call, transfer.done, got.bytes,
+                  [done](int64_t copied, const std::string&) { done({.result = copied}); });
   });
 }
 
 void PipeCalls::on_result(uint32_t stream, Transfer transfer, int64_t asked, const FileAnswer& got) {
   const HeldCall& call = transfer.call;
-  const int64_t result =
-      call.is_read() && got.result > 0 ? call.copy_to_caller(transfer.done, got.bytes) : got.result;
+  const int64_t result = got.result;
   if (result == -EPIPE && call.is_write()) {
     // The local pipe is broken by now, so a call that goes on to it gets the kernel's own signal.
     if (transfer.done != 0 && call.is_alive()) syscall(SYS_tkill, call.thread(), SIGPIPE);

@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "cli/spread/held_call.h"
+#include "cli/spread/copier.h"
 #include "cli/spread/local_pipes.h"
 #include "cli/spread/origin_calls.h"
 #include "tracer/guest.h"
@@ -16,8 +16,8 @@ namespace keyspan::spread {
 // call that has ended takes nothing more.
 class PipeCalls {
  public:
-  PipeCalls(const Launch& launch, OriginCalls& origin, LocalPipes& pipes)
-      : launch_(launch), origin_(origin), pipes_(pipes) {}
+  PipeCalls(const Launch& launch, OriginCalls& origin, LocalPipes& pipes, Copier& copier)
+      : launch_(launch), origin_(origin), pipes_(pipes), copier_(copier) {}
 
   void serve(const HeldCall& call, uint32_t stream);
 
@@ -45,6 +45,7 @@ class PipeCalls {
   void control(const HeldCall& call, uint32_t stream);
   void advance(uint32_t stream);
   void attempt(uint32_t stream, const Transfer& transfer);
+  void ask(const Transfer& transfer, PipeCall made, const OriginCalls::Done& done);
   void on_result(uint32_t stream, Transfer transfer, int64_t asked, const FileAnswer& got);
   bool end_if_interrupted(uint32_t stream, const Transfer& transfer);
   void end(uint32_t stream, const Transfer& transfer, std::optional<long> otherwise);
@@ -52,6 +53,7 @@ class PipeCalls {
   const Launch& launch_;
   OriginCalls& origin_;
   LocalPipes& pipes_;
+  Copier& copier_;
   std::map<uint32_t, Queue> queues_;  // by stream
   Clock::time_point next_look_;
 };

@@ -100,8 +100,7 @@ std::optional<int> send_as(pid_t sender, uid_t user, pid_t group, pid_t target, 
   if (relay < 0) return std::nullopt;
   if (eventfd_t count = 0; relay == 0) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
-    const bool is_sent =
-        eventfd_read(go.get(), &count) == 0 && setresuid(user, user, 0) == 0 && kill(target, signal) == 0;
+    const bool is_sent = eventfd_read(go.get(), &count) == 0 && act_as(user) && kill(target, signal) == 0;
     _exit(is_sent ? 0 : errno);
   }
   target > 0 || setpgid(relay, group) == 0 ? eventfd_write(go.get(), 1) : kill(relay, SIGKILL);
@@ -125,6 +124,7 @@ class Runner {
   void serve();
 
  private:
+  void start_copier();
   std::vector<os::Fd> forward_files();
   os::Fd open_in_cgroup(const char* name, int flags) const;
   bool follow_start();
@@ -144,8 +144,9 @@ class Runner {
   LocalPipes pipes_{channel_};
   tracer::Guest& guest_ = tracer::make_guest();
   OriginCalls origin_{channel_};
-  PipeCalls pipe_calls_{launch_, origin_, pipes_};
-  FileCalls file_calls_{origin_};
+  Copier copier_;
+  PipeCalls pipe_calls_{launch_, origin_, pipes_, copier_};
+  FileCalls file_calls_{origin_, copier_};
   std::optional<RemoteFiles> files_;
   HeldCalls held_calls_{launch_, guest_, origin_, file_calls_, pipe_calls_, files_};
   bool has_tracer_ = true;
@@ -223,6 +224,7 @@ void Runner::start(const char* run_dir) {
   }
   guest_.host_pid = worker_;
   os::must(ptrace(PTRACE_SEIZE, worker_, 0, PTRACE_O_TRACEEXEC | PTRACE_O_EXITKILL), "cannot hold its start");
+  start_copier();
   mark_ = fs::path(run_dir) / kGuestMarks / std::to_string(rights.pid);
   group_mark_ = mark_.native() + kGroupMark;
   make_mark(mark_);
@@ -234,6 +236,13 @@ void Runner::start(const char* run_dir) {
     os::must(setpgid(worker_, guest_.group.here), "cannot set its process group");
   channel_.send(Entered{os::read_proc(worker_, "cgroup")});
   send(report_.get(), "", 1, MSG_NOSIGNAL);
+}
+
+// Only now, since a process with threads can enter no time namespace.
+void Runner::start_copier() {
+  os::must(setns(os::open_proc(getpid(), "ns/pid").get(), CLONE_NEWPID), "cannot start a thread");
+  copier_.start();
+  os::must(setns(admission_.init.get(), CLONE_NEWPID), "cannot enter the node");
 }
 
 // Gives the worker's end of each pipe.
@@ -263,16 +272,18 @@ void Runner::serve() {
                                 {has_tracer_ ? tracer_.socket.get() : -1, POLLIN},
                                 {files_ ? files_->device() : -1, POLLIN},
                                 {signals_.get(), POLLIN},
+                                {copier_.finished(), POLLIN},
                                 {status_ ? events_.get() : -1, POLLPRI}};
     held_calls_.watch(watched);
     const size_t own = watched.size();
     if (has_started_) pipes_.watch(watched);
     poller_.wait(watched, channel_.has_message() ? 0 : timeout_ms);
     channel_.flush();
-    const auto [held_call, file_call, news] = std::tie(watched[1], watched[2], watched[3]);
+    const auto [held_call, file_call, news, copy] = std::tie(watched[1], watched[2], watched[3], watched[4]);
     if (has_started_) pipes_.serve(std::span(watched).subspan(own));
     for (signalfd_siginfo info{}; news.revents != 0 && read(news.fd, &info, sizeof info) > 0;) continue;
     if (!has_started_ && news.revents != 0 && !follow_start()) return;
+    if (copy.revents != 0) copier_.finish();
     if (held_call.revents != 0) has_tracer_ = held_calls_.serve(held_call.fd);
     if (file_call.revents != 0) files_->serve();
     while (std::optional<Message> message = channel_.receive()) on_message(*message);
@@ -357,12 +368,12 @@ int Runner::send_signal(const Signal& signal) const {
             send_as(signal.sender, launch_.rights.uid, guest_.group.here, in_node, signal.number))
       return *error;
   }
-  if (setresuid(launch_.rights.uid, launch_.rights.uid, 0) != 0) return errno;
+  if (!act_as(launch_.rights.uid)) return errno;
   const sigval value{.sival_ptr = reinterpret_cast<void*>(signal.value)};
   const int result =
       signal.queued && target > 0 ? sigqueue(target, signal.number, value) : kill(target, signal.number);
   const int error = result == 0 ? 0 : errno;
-  std::ignore = setresuid(0, 0, 0);
+  act_as(0);
   return error;
 }
 

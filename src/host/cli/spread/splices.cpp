@@ -6,6 +6,7 @@
 
 #include "cli/spread/file_calls.h"
 #include "cli/spread/local_pipes.h"
+#include "cli/spread/parts.h"
 #include "cli/spread/remote_files.h"
 #include "cli/spread/room.h"
 #include "cli/spread/thread_state.h"
@@ -277,13 +278,12 @@ void Splices::seek(const Splice& splice, int64_t offset, int origin, const Then&
 
 // With the user's rights, and the caller's limit on file sizes.
 int64_t Splices::as_user(const Splice& splice, const std::function<int64_t()>& work) const {
-  const Rights& rights = launch_.rights;
   rlimit own{};
   getrlimit(RLIMIT_FSIZE, &own);
   const rlimit users{std::min(size_limit_of(splice.call.thread()), own.rlim_max), own.rlim_max};
-  if (setrlimit(RLIMIT_FSIZE, &users) != 0 || setresuid(rights.uid, rights.uid, 0) != 0) return -errno;
+  if (setrlimit(RLIMIT_FSIZE, &users) != 0 || !act_as(launch_.rights.uid)) return -errno;
   const int64_t result = work();
-  std::ignore = setresuid(0, 0, 0);
+  act_as(0);
   setrlimit(RLIMIT_FSIZE, &own);
   return result;
 }
