@@ -14,6 +14,7 @@ That was first rejected because a program can stall such a write for ever. So an
 | Report that a large message is ready, then take it with signals blocked | The sleeper loses its place in between. |
 | A direct `read` in place of the ioctl | It pins the buffer's pages throughout the sleep. |
 
-**What is left.** If the write fails, as for a bad buffer, or a user has 256 stalled ones, the shim still fetches the output in pieces. No test stalls a write for long.
+**What is left.** If the write fails, the shim still fetches the output in pieces. For a bad buffer Linux loses the message too. A good one fails only if no other process can write it, as with `memfd_secret` or a device's memory.
+A write beyond a user's 256 stalled ones, or with no thread to make it, used to count as failed. It now waits its turn. No test stalls so many.
 
 **Tests.** `test_a_handler_that_jumps_loses_no_message` in `clients.receivers`, and `test_a_handler_that_jumps_finds_all_of_a_large_output` in `clients.held_calls`, which covers `GETALL` and buffers in segments.

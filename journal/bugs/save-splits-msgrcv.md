@@ -7,4 +7,4 @@ A model tester found this in 0.6.0, and again after [the hold was made still](sa
 - **Test:** `test_a_message_for_a_segment_is_saved_there_or_in_its_queue`, which also caught a first version that missed a static program's stop.
 - **Cost:** A receive into a segment takes a second trip to its agent, and one more command that nobody waits for. Not measured.
 
-If a handler jumps out just then, and its thread only computes from there on, snapshots of that space time out until it calls or sleeps.
+The agent [now writes such a message itself](killed-receiver-skips-segment.md), which replaced that call and the sweep.

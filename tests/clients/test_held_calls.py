@@ -305,6 +305,30 @@ def test_a_caller_ends_without_an_answer_when_its_agent_is_lost(tmp_path):
         assert select.select([caller.pidfd], [], [], 60)[0]
 
 
+def test_no_write_of_a_message_outlasts_its_nodes_expulsion(tmp_path):
+    with LocalCluster(4) as cluster:
+        world = World(cluster, tmp_path)
+        queue, attach = world.make("libc.msgget({key}, 0o1600)", apart=(2, VICTIM)), f"libc.shmat({world.segment()}, None, 0)"
+        world.spawn(2)(f"ctypes.memset({attach}, 1, 1), msgsnd({queue})")
+        agent = int((cluster.directory / f"node{VICTIM}/agent.pid").read_text().split()[0])
+
+        def is_writing():
+            return "userfault" in run_checked(["ps", "-L", "-o", "wchan:30", "-p", agent]).stdout
+
+        buffer = world.victim(attach)
+        cluster.drill("pause", 2)
+        try:
+            world.victim.begin(f"libc.msgrcv({queue}, ctypes.c_long({buffer}), 4, None, 0)")
+            eventually(is_writing, pause=0)
+            cluster.drill("cut", VICTIM)
+        finally:
+            cluster.drill("resume", 2)
+        eventually(lambda: cluster.ask_agent(OBSERVER, "status")["nodes"][VICTIM]["state"] not in ("up", "suspected"))
+        cluster.drill("heal")
+        assert world.victim.result() == "ended"
+        eventually(lambda: not is_writing(), patience=30)
+
+
 def test_a_killed_caller_of_a_stopped_agent_is_let_go(tmp_path):
     (tmp_path / "config.toml").write_text("lease_ms = 2000\n")
     with LocalCluster(1, ["--config", tmp_path / "config.toml"]) as alone:

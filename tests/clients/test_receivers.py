@@ -87,3 +87,46 @@ def test_a_handler_that_jumps_loses_no_message(roomy, tmp_path, size):
 def test_a_cancelled_worker_loses_no_message(roomy, tmp_path, linking):
     """Linux is no judge here, since glibc before 2.41 has a short gap of its own."""
     assert roomy.run(0, [build(CANCELLER, tmp_path, linking)]).stdout == "0"
+
+
+KILLED = """#include <pthread.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/msg.h>
+#include <sys/shm.h>
+#include <sys/wait.h>
+#include <unistd.h>
+struct { long type; volatile long number, rivals; } own = {1}, *shared;
+void await_some(void) { while (shared->number < 3) usleep(2000); }
+void* execute(void* unused) { return await_some(), execl("/bin/true", "true", NULL), unused; }
+int main(int argc, char** argv) {
+  shared = shmat(shmget(atoi(argv[1]), 4096, IPC_CREAT | 0600), 0, 0);
+  while (*argv[2] == 'r') ++shared->rivals, usleep(100);
+  int lost = 0;
+  for (int round = 0; round < 25; ++round) {
+    const int queue = msgget(IPC_PRIVATE, 0600);
+    own.number = shared->number = 0;
+    const pid_t child = fork();
+    if (child == 0 && *argv[2] == 'e') pthread_create(&(pthread_t){0}, 0, execute, 0);
+    while (child == 0) {  // the queue is never empty
+      ++own.number, msgsnd(queue, &own, 8, 0);
+      if (own.number > 1) msgrcv(queue, shared, 8, 0, 0);
+    }
+    if (*argv[2] == 'k') await_some(), kill(child, SIGKILL);
+    wait(0), msgrcv(queue, &own, 8, 0, 0);
+    lost += own.number != shared->number + 1;
+  }
+  printf("%d", lost);
+}"""
+
+
+@pytest.mark.parametrize("key, linking, end", [(1, "-pie", "kill"), (2, "-static", "kill"), (3, "-pie", "exec")])
+def test_a_killed_receivers_message_is_in_its_queue_or_in_its_segment(roomy, tmp_path, key, linking, end):
+    program = build(KILLED, tmp_path, linking)
+    assert roomy.run(0, [program, key, end]).stdout == "0"
+    rival = roomy.start(1, [program, key, "rival"])
+    try:
+        assert roomy.run(0, [program, key, end]).stdout == "0"
+    finally:
+        rival.terminate()

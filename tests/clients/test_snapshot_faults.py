@@ -269,7 +269,7 @@ def test_a_message_for_a_segment_is_saved_there_or_in_its_queue(site, tmp_path, 
 
 
 # The child gets no further than the system call that stores its message. Its tracer then holds it, or sends it
-# to a handler that ends its first thread.
+# to a handler that ends its first thread, or computes for ever.
 HELD_RECEIVER = r"""
 #include <pthread.h>
 #include <signal.h>
@@ -281,6 +281,7 @@ HELD_RECEIVER = r"""
 #include <sys/wait.h>
 #include <unistd.h>
 void end_thread(int signal) { syscall(SYS_exit, 0); }
+void compute(int signal) { for (nice(19);;) continue; }
 void* idle(void* unused) { for (;;) pause(); }
 int main(int count, char** words) {
   int queue = msgget(1, IPC_CREAT | 0600), status;
@@ -288,19 +289,19 @@ int main(int count, char** words) {
   msgsnd(queue, &own, 8, 0);
   pid_t child = fork();
   if (child == 0) {
-    signal(SIGUSR1, end_thread);
+    signal(SIGUSR1, *words[1] == 'e' ? end_thread : compute);
     pthread_create(&(pthread_t){0}, 0, idle, 0);
     if (ptrace(PTRACE_TRACEME, 0, 0, 0) == 0 && raise(SIGSTOP) == 0) msgrcv(queue, shared, 8, 0, 0);
     return 1;
   }
   while (waitpid(child, &status, 0) == child && shared->number == 0) ptrace(PTRACE_SYSCALL, child, 0, 0);
-  if (!WIFSTOPPED(status) || (*words[1] == 'e' && ptrace(PTRACE_DETACH, child, 0, SIGUSR1) != 0)) return 1;
+  if (!WIFSTOPPED(status) || (*words[1] != 't' && ptrace(PTRACE_DETACH, child, 0, SIGUSR1) != 0)) return 1;
   puts("stored"), fflush(stdout), pause();
 }
 """
 
 
-@pytest.mark.parametrize("fate", ["traced", "ended"])
+@pytest.mark.parametrize("fate", ["traced", "ended", "computes"])
 def test_a_receiver_that_never_returns_from_its_call_holds_up_no_snapshot(site, tmp_path, fate):
     program = tmp_path / "receiver"
     subprocess.run(["cc", "-pthread", "-xc", "-o", program, "-"], input=HELD_RECEIVER, text=True, check=True)

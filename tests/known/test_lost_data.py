@@ -61,30 +61,6 @@ def test_a_receiver_that_is_killed_while_its_node_sends_late_takes_no_later_mess
         assert world.observer(f"queued({queue})") == 1
 
 
-@known("killed-receiver-skips-segment", is_race=True)
-def test_a_killed_receivers_message_is_in_its_queue_or_in_its_segment():
-    script = """
-import ctypes, itertools, os, time
-libc, Message = ctypes.CDLL(None), ctypes.c_long * 2
-libc.shmat.restype = ctypes.c_long
-own, shared = Message(1, 0), Message.from_address(libc.shmat(libc.shmget(0, 4096, 0o600), None, 0))
-for _ in range(40):
-    queue, shared[1] = libc.msgget(0, 0o600), 0
-    if (child := os.fork()) == 0:
-        for own[1] in itertools.count(1):  # the queue is never empty
-            libc.msgsnd(queue, own, 8, 0)
-            if own[1] > 1:
-                libc.msgrcv(queue, shared, 8, None, 0)
-    while shared[1] < 3:
-        time.sleep(0.002)
-    os.kill(child, 9), os.wait()
-    libc.msgrcv(queue, own, 8, None, 0)
-    print(own[1] - shared[1])
-"""
-    with LocalCluster(3) as cluster:
-        assert set(cluster.run(1, [*PYTHON, script]).stdout.split()) == {"1"}
-
-
 @known("cut-holders-write-lands-late")
 def test_a_lock_does_not_pass_on_while_its_holders_write_is_on_the_way_to_a_file_server(tmp_path):
     """The server is outside Keyspan, and keeps the write waiting."""

@@ -73,7 +73,7 @@ enum class Op : uint32_t {
   Device,     // flags: a device; value, size: its mount's two ids. See abi/device_table.h; the result is the
               // user
   Unshare,    // after unshare(CLONE_SYSVSEM)
-  Announce,   // the slot has an open Intent, or the last call's message is in its segment
+  Announce,   // the slot has an open Intent
   Detached,   // answer once the homes know what is mapped here
   Pager,      // the data is a pager::Request
   Signalled,  // id: as for kill, on this node. Answer once the calls that the signal ends are settled

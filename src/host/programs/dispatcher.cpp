@@ -18,9 +18,8 @@ namespace {
 
 constexpr Duration kLongestTimeout = 24h * 365 * 100;
 
-constexpr Duration kHoldStep = 200us;  // nothing rings when an shmat or a late copy ends
+constexpr Duration kHoldStep = 200us;  // nothing rings when an shmat ends
 constexpr Duration kLongestReturning = 5ms;
-constexpr size_t kMostOverflows = 4;
 
 bool exists(const Thread& thread) { return tgkill(thread.process.host_pid, thread.host_tid, 0) == 0; }
 
@@ -39,7 +38,8 @@ Dispatcher::Dispatcher(os::EventLoop& loop, sysv::Caller& caller, Lives& lives, 
       limits_of_([limits](sysv::KeySpaceId) { return limits; }),
       call_file_(loop, *this),
       node_proc_(node_proc),
-      greet_newcomers_(std::move(greet_newcomers)) {}
+      greet_newcomers_(std::move(greet_newcomers)),
+      copier_(loop) {}
 
 Thread* Dispatcher::seat(Process& process, pid_t host_tid, int32_t tid, Rights rights, Intent intent) {
   dismiss({process.id, host_tid});
@@ -66,7 +66,6 @@ void Dispatcher::dismiss(const Key& key) {
   if (thread->call && thread->call->ioctl) call_file_.abort(*thread->call->ioctl);
   forget_call(*thread);
   precedence_.end(*thread);
-  end_transit(key);
   thread_table_.remove(key);
   if (call != 0) caller_.withdraw(call);
 }
@@ -100,7 +99,6 @@ void Dispatcher::sweep(size_t count) {
   return_call_files();
   give_up_sleep_checks();
   review_parked();
-  review_transits();
   for (count = std::min(count, thread_table_.size()); count > 0; --count) {
     if (Thread* thread = sweep_one()) review(*thread);
   }
@@ -128,7 +126,7 @@ bool Dispatcher::poll() {
 
 Time Dispatcher::prepare_to_sleep() {
   if (has_new_arrivals_ || !woken_.empty()) return Time::min();
-  return arrivals_.empty() && copier_.idle() ? kNever : loop_.turn_time() + kHoldStep;
+  return arrivals_.empty() ? kNever : loop_.turn_time() + kHoldStep;
 }
 
 // More may arrive meanwhile. They wait for the next turn.
@@ -200,7 +198,6 @@ void Dispatcher::start(Thread& thread, const Ioctl& ioctl, Time now) {
   thread.call = Thread::Call{
       .serial = ++last_serial_, .op = frame.op, .start = now, .ioctl = ioctl, .handled = frame.handled != 0};
   if (ioctl.interrupted) note_interrupt(thread);
-  if (frame.op != Op::Measure && frame.op != Op::Fetch) end_transit({thread.process.id, thread.host_tid});
   if (names_object(frame.op)) {
     precedence_.end(thread);
     thread.slot->announce({});
@@ -342,7 +339,7 @@ std::function<void(int)> Dispatcher::finish_later(const Thread& thread, int64_t 
 }
 
 void Dispatcher::on_result(sysv::CallId call, sysv::Result result) {
-  begin_transit(call, result);
+  std::shared_ptr<void> transit = begin_transit(call, result);
   const auto found = calls_.find(call);
   if (found == calls_.end()) return;
   Thread& thread = *found->second;
@@ -350,8 +347,9 @@ void Dispatcher::on_result(sysv::CallId call, sysv::Result result) {
                                                                                    thread.call->start);
   if (thread.call->maps_ids) result.data = with_own_ids(thread.host_tid, result.data);
   if (result.value == -EINTR) return end_interrupted(thread, !result.restarts);
+  thread.call->transit = std::move(transit);
   if (thread.call->ioctl) return finish(thread, std::move(result));
-  thread.unclaimed = {thread.call->digest, std::move(result)};
+  thread.unclaimed = {thread.call->digest, std::move(result), thread.call->transit};
   forget_call(thread);
 }
 
@@ -371,35 +369,12 @@ void Dispatcher::forget_call(Thread& thread) {
 void Dispatcher::finish(Thread& thread, sysv::Result result) {
   const Ioctl ioctl = *thread.call->ioctl;
   const bool is_outcome = gives_outcome(thread.call->op) && result.value >= 0;
-  if (!is_outcome && result.data.size() > ioctl.room) return finish_large(thread, std::move(result));
+  if (thread.call->transit || (!is_outcome && result.data.size() > ioctl.room))
+    return write_output(thread, std::move(result));
   thread.slot->ticket.store(0, std::memory_order_relaxed);
   forget_call(thread);
   if (is_outcome) return call_file_.answer(ioctl, Outcome{result.value, result.created});
   call_file_.answer(ioctl, result.value, std::move(result.data));
-}
-
-// The output's end is written while the thread is still held, so a handler that jumps finds all of it.
-void Dispatcher::finish_large(Thread& thread, sysv::Result result) {
-  const Ioctl ioctl = *thread.call->ioctl;
-  const Thread::Call copying{.serial = ++last_serial_,
-                             .op = thread.call->op,
-                             .start = thread.call->start,
-                             .ioctl = ioctl,
-                             .copying_since = clock_.now(),
-                             .woken = thread.call->woken};
-  forget_call(thread);
-  thread.call = copying;
-  Bytes rest = result.data.Subcord(ioctl.room, result.data.size());
-  auto done = [this, ioctl, serial = copying.serial, result = std::move(result)](bool written) mutable {
-    Thread* held = thread_table_.find_by_host_tid(ioctl.thread);
-    if (held == nullptr || !held->call || held->call->serial != serial) return;
-    if (written) return finish(*held, sysv::Result{result.value, result.data.Subcord(0, ioctl.room)});
-    std::erase_if(held->overflows, [&](const Thread::Overflow& old) { return old.ticket == ioctl.ticket; });
-    if (held->overflows.size() == kMostOverflows) held->overflows.erase(held->overflows.begin());
-    held->overflows.push_back({ioctl.ticket, std::move(result)});
-    finish(*held, kOverflow);
-  };
-  copier_.copy(thread.payer, ioctl.thread, ioctl.buffer + ioctl.room, std::move(rest), std::move(done));
 }
 
 }  // namespace keyspan::programs

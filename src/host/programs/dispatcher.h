@@ -90,10 +90,9 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   bool has_strayed(Thread& thread);
   void withdraw(Thread& thread, Disturbance why);
 
-  // In dispatcher_transits.cpp.
-  void begin_transit(sysv::CallId receive, const sysv::Result& result);
-  void end_transit(const Key& key);
-  void review_transits();
+  // In dispatcher_outputs.cpp.
+  std::shared_ptr<void> begin_transit(sysv::CallId receive, const sysv::Result& result);
+  void write_output(Thread& thread, sysv::Result result);
 
   void give_up_sleep_checks();  // in dispatcher_states.cpp
 
@@ -122,7 +121,6 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   void forget_call(Thread& thread);
   void finish(Thread& thread, int64_t value) { finish(thread, sysv::Result{value}); }
   void finish(Thread& thread, sysv::Result result);
-  void finish_large(Thread& thread, sysv::Result result);
 
   const os::EventLoop& loop_;
   const Clock& clock_;
@@ -140,8 +138,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   ThreadTable thread_table_;
   absl::flat_hash_map<sysv::CallId, Thread*> calls_;
   absl::flat_hash_map<sysv::CallId, int32_t> into_segments_;  // open receives, and their queues
-  absl::btree_map<Key, std::pair<int32_t, sysv::CallId>> transits_;
-  std::vector<Ioctl> arrivals_;  // not yet started, in the kernel's order
+  std::vector<Ioctl> arrivals_;                               // not yet started, in the kernel's order
   bool has_new_arrivals_ = false;
   std::deque<pid_t> woken_;  // host tids of threads to review
   Precedence precedence_;

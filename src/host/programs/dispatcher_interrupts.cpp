@@ -7,9 +7,6 @@
 namespace keyspan::programs {
 namespace {
 
-// A copy names its thread by id. So a killed thread is kept until that copy has surely found it.
-constexpr Duration kLongestCopy = 10s;
-
 // After a longer time the agent has stalled, and an interrupt may have lain unread since then.
 constexpr Duration kLongestSweepGap = 300ms;
 
@@ -76,7 +73,7 @@ void Dispatcher::review(Thread& thread) {
   const Thread::Call& call = *thread.call;
   const sysv::CallId id = call.id;
   if (!call.woken || !(call.inert || (may_sleep(call.op) && !call.interrupted))) return;
-  if (call.copying_since != kNever && clock_.now() < call.copying_since + kLongestCopy) return;
+  if (call.transit || clock_.now() < call.kept_until) return;
   const Disturbance why = disturbance_of(thread);
   if (call.inert) {
     if (why != Disturbance::Death) return;
@@ -132,8 +129,9 @@ bool Dispatcher::drop_saving_calls(ProcessId process) {
   bool any = false;
   for (const Key& key : thread_table_.threads_of(process)) {
     Thread& thread = *thread_table_.find(key);
-    if (thread.call && thread.call->ioctl && disturbance_of(thread) == Disturbance::Death)
-      any |= caller_.stop_awaiting_save(thread.call->id);
+    if (!thread.call || !thread.call->ioctl || disturbance_of(thread) != Disturbance::Death) continue;
+    any |= std::exchange(thread.call->transit, nullptr) != nullptr ||
+           caller_.stop_awaiting_save(thread.call->id);
   }
   return any;
 }

@@ -48,7 +48,8 @@ bool Dispatcher::rejoin(Thread& thread, const Ioctl& ioctl) {
   if (thread.call) {
     caller_.withdraw(thread.call->id);
   } else if (thread.unclaimed->digest == digest) {
-    thread.call = Thread::Call{.op = thread.slot->frame.op, .ioctl = ioctl};
+    thread.call =
+        Thread::Call{.op = thread.slot->frame.op, .ioctl = ioctl, .transit = thread.unclaimed->transit};
     finish(thread, std::exchange(thread.unclaimed, std::nullopt)->result);
     return true;
   } else if (thread.unclaimed->result.value < 0) {

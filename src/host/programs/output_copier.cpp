@@ -2,32 +2,44 @@
 
 #include <sys/uio.h>
 
-#include <algorithm>
-
 namespace keyspan::programs {
 namespace {
 
-constexpr ptrdiff_t kMostLatePerUser = 256;  // each costs a thread
+constexpr size_t kMostPerUser = 256;  // each costs a thread
 
 }  // namespace
 
-void OutputCopier::copy(uint32_t user, pid_t host_tid, uintptr_t address, Bytes data,
-                        std::function<void(bool)> done) {
-  if (std::ranges::count(late_, user, &Copy::user) >= kMostLatePerUser) return done(false);
-  Copy copy{.user = user, .done = std::move(done)};
-  copy.caller([host_tid, address, data = std::move(data), is_whole = copy.is_whole]() mutable {
-    const absl::string_view flat = data.Flatten();
-    const iovec from{const_cast<char*>(flat.data()), flat.size()};
-    const iovec to{reinterpret_cast<void*>(address), flat.size()};
-    return *is_whole = process_vm_writev(host_tid, &from, 1, &to, 1, 0) == std::ssize(flat);
-  });
-  if (copy.caller.is_late()) return late_.push_back(std::move(copy));
-  copy.done(*copy.is_whole);
+void OutputCopier::add(Copy copy) {
+  if (!start(copy)) waiting_.push_back(std::move(copy));
+}
+
+bool OutputCopier::start(Copy& copy) {
+  if (running_of_[copy.user] == kMostPerUser) return false;
+  if (!copy.begins()) return true;
+  const auto outcome = std::make_shared<std::atomic<Outcome>>();
+  const bool runs =
+      pool_.run([host_tid = copy.host_tid, address = copy.address, data = copy.data, outcome]() mutable {
+        const absl::string_view flat = data.Flatten();
+        const iovec from{const_cast<char*>(flat.data()), flat.size()};
+        const iovec to{reinterpret_cast<void*>(address), flat.size()};
+        const bool is_whole = process_vm_writev(host_tid, &from, 1, &to, 1, 0) == std::ssize(flat);
+        *outcome = is_whole ? Outcome::Written : Outcome::Failed;
+      });
+  if (!runs) return false;
+  ++running_of_[copy.user];
+  running_.push_back({copy.user, outcome, std::move(copy.done)});
+  return true;
 }
 
 void OutputCopier::poll() {
-  for (Copy& copy : std::exchange(late_, {}))
-    copy.caller.is_late() ? late_.push_back(std::move(copy)) : copy.done(*copy.is_whole);
+  running_.remove_if([&](const Running& copy) {
+    const Outcome outcome = *copy.outcome;
+    if (outcome == Outcome::None) return false;
+    --running_of_[copy.user];
+    copy.done(outcome == Outcome::Written);
+    return true;
+  });
+  waiting_.remove_if([&](Copy& copy) { return start(copy); });
 }
 
 }  // namespace keyspan::programs

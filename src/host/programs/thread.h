@@ -26,7 +26,8 @@ struct Thread {
     size_t digest = 0;           // of the slot, as it was parked
     Time parked_at;
     std::optional<Duration> processor_time;  // of the thread, at the first look since then
-    Time copying_since = kNever;             // see Dispatcher::finish_large
+    std::shared_ptr<void> transit;           // while it lasts, its message counts among sysv::Transits
+    Time kept_until;                         // even if it is killed
     bool handled = false;                    // as in Frame
     bool inert = true;                       // nobody else could tell if it were dropped
     bool maps_ids = false;                   // its result is a status, for another user namespace
@@ -43,6 +44,7 @@ struct Thread {
   struct Unclaimed {
     size_t digest = 0;
     sysv::Result result;
+    std::shared_ptr<void> transit;
   };
 
   // See kOverflow.

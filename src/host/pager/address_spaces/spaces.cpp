@@ -591,6 +591,7 @@ Time Spaces::next_deadline() const {
 }
 
 void Spaces::sweep() {
+  abandoned_.sweep();
   look_at_unwatched();
   for (const AddressSpaceId id : rounds_.next(entries_)) remove_if_dead(id);
   const Slice slice(wiring_.loop.clock());
@@ -604,7 +605,10 @@ void Spaces::sweep() {
 
 void Spaces::end() {
   for (auto& [id, entry] : entries_) {
-    if (entry.space->alive()) entry.space->userfault().abandon();  // killed, but not yet gone
+    if (!entry.space->alive()) continue;
+    Userfault& userfault = entry.space->userfault();
+    abandoned_.add(userfault);
+    for (const Mapping& run : entry.space->layout().runs()) userfault.wake(run.start, run.end - run.start);
   }
   entries_.clear();
   by_process_.clear();

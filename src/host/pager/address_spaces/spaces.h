@@ -9,6 +9,7 @@
 #include <deque>
 #include <functional>
 
+#include "pager/address_spaces/abandoned_spaces.h"
 #include "pager/address_spaces/kill_switch.h"
 #include "pager/rounds.h"
 #include "pager/storage/segments.h"
@@ -51,7 +52,7 @@ class Spaces final : public programs::ProcessObserver {
   uint32_t user(AddressSpaceId id) const { return entries_.at(id).maker.uid; }
   sysv::KeySpaceId key_space(AddressSpaceId id) const { return entries_.at(id).key_space; }
   std::vector<AddressSpaceId> ids() const;
-  bool empty() const { return entries_.empty(); }
+  bool empty() const { return entries_.empty() && abandoned_.empty(); }
   const WriterIndex& writers() const { return writers_; }
 
   // The agent's id for a thread of the node's programs, or 0.
@@ -175,6 +176,7 @@ class Spaces final : public programs::ProcessObserver {
   WriterIndex writers_;
   int64_t table_bytes_ = 0;
   absl::node_hash_map<AddressSpaceId, Entry> entries_;
+  AbandonedSpaces abandoned_;
   Rounds<AddressSpaceId> rounds_;
   absl::flat_hash_map<programs::ProcessId, AddressSpaceId> by_process_;
   absl::flat_hash_set<programs::ProcessId> owners_;  // processes whose writes may be unsaved

@@ -4,8 +4,8 @@
 
 #include <atomic>
 
+#include "os/detached_pool.h"
 #include "pager/address_spaces/space.h"
-#include "pager/proofs/detached_pool.h"
 #include "pager/proofs/live_process.h"
 #include "pager/remote_exec/code_reader.h"
 #include "pager/wiring.h"
@@ -79,7 +79,7 @@ class Prover {
   Done done_;
   absl::flat_hash_map<uint32_t, Thread> threads_;
   std::vector<std::shared_ptr<Job>> jobs_;
-  DetachedPool pool_;
+  os::DetachedPool pool_;
 };
 
 }  // namespace keyspan::pager

@@ -50,7 +50,6 @@ long exchange_call(Exchange& exchange, const SystemCall& call, bool (*is_cancell
       give_up_slot();
       continue;
     }
-    if (into_segment && (result >= 0 || result == -EFAULT)) tell_agent({.op = programs::Op::Announce});
     if (!sets_all || result <= 0) return result;
     values = result;
   }

@@ -1,4 +1,4 @@
-#include "pager/proofs/detached_pool.h"
+#include "os/detached_pool.h"
 
 #include <sys/eventfd.h>
 
@@ -9,7 +9,7 @@
 
 #include "os/start_thread.h"
 
-namespace keyspan::pager {
+namespace keyspan::os {
 namespace {
 
 constexpr Duration kLongestIdle = 10s;
@@ -32,7 +32,7 @@ struct DetachedPool::Shared {
     --idle;
   }
 
-  const os::Fd bell{os::must(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "create an eventfd")};
+  const Fd bell{must(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "create an eventfd")};
   std::mutex mutex;  // guards the members below
   std::condition_variable changed;
   std::deque<std::function<void()>> jobs;
@@ -40,7 +40,7 @@ struct DetachedPool::Shared {
   bool closed = false;
 };
 
-DetachedPool::DetachedPool(os::EventLoop& loop)
+DetachedPool::DetachedPool(EventLoop& loop)
     : shared_(std::make_shared<Shared>()),
       watch_(loop.watch(shared_->bell.get(), EPOLLIN | EPOLLET, [](uint32_t) {})) {}
 
@@ -54,7 +54,7 @@ bool DetachedPool::run(std::function<void()> job) {
   std::unique_lock lock(shared_->mutex);
   if (shared_->idle == shared_->jobs.size()) {
     try {
-      os::start_thread([&] { return std::thread(&Shared::serve, shared_); }).detach();
+      start_thread([&] { return std::thread(&Shared::serve, shared_); }).detach();
     } catch (const std::system_error&) {
       return false;
     }
@@ -66,4 +66,4 @@ bool DetachedPool::run(std::function<void()> job) {
   return true;
 }
 
-}  // namespace keyspan::pager
+}  // namespace keyspan::os

@@ -5,14 +5,14 @@
 
 #include "os/event_loop.h"
 
-namespace keyspan::pager {
+namespace keyspan::os {
 
-// Threads for work that a program can stall for ever. Unlike os::Workers, no job waits behind another, and
+// Threads for work that a program can stall for ever. Unlike Workers, no job waits behind another, and
 // nobody waits for a job.
 class DetachedPool {
  public:
   // The end of each job wakes the loop.
-  explicit DetachedPool(os::EventLoop& loop);
+  explicit DetachedPool(EventLoop& loop);
   ~DetachedPool();
 
   // The job must own all that it uses. False if no thread could be started for it.
@@ -22,7 +22,7 @@ class DetachedPool {
   struct Shared;
 
   std::shared_ptr<Shared> shared_;
-  os::EventLoop::Watch watch_;
+  EventLoop::Watch watch_;
 };
 
-}  // namespace keyspan::pager
+}  // namespace keyspan::os
