@@ -1,9 +1,13 @@
-# A node that refuses new connections is expelled without hearing so
+# A node that refused new connections was expelled without hearing so
 
-A model tester found this in 4008f3ef. It is open.
+A model tester found this in [the fix for firewalls](firewall-expels-healthy-node.md). No release had it.
 
-**How it shows.** A firewall drops only new connections to one node. It is expelled, and its programs stay frozen until the rule goes. If every node drops them, no expulsion commits, and two nodes freeze and thaw every 15 s.
+**How it showed.** A firewall dropped only new connections to one node. It was expelled, and its programs stayed frozen until the rule went. If every node dropped them, no expulsion committed, and two nodes froze and thawed every 15 s.
 
-**Cause, by reading.** A witness closes its working council connection in order to answer a knock on a new one.
+**Cause.** A witness closed its working council connection in order to answer a knock on a new one. A knocker did the same for its second try.
 
-**Why the change stays.** Without it a firewall gets a healthy node expelled, which is worse. The answer should take a second connection, and leave the first alone.
+**Fix.** Knocks and their answers have a lane of their own, and each takes a new connection there.
+
+**Test.** `test_a_node_hears_of_its_expulsion_though_new_connections_are_dropped` in tests/faults/firewalls_test.py. Both cases time out without the fix.
+
+**Cost.** One more handshake for each witness, during a dispute only.

@@ -48,7 +48,7 @@ Fabric::Cut Fabric::cut(const Group& from, const Group& to, const Topics& spared
 
 void Fabric::reset_connections(int machine) {
   for (int other = 0; other < std::ssize(ports_); ++other) {
-    for (Lane lane : {Lane::Council, Lane::Calls, Lane::Pages, Lane::Repair, Lane::Bulk}) {
+    for (Lane lane : {Lane::Council, Lane::Calls, Lane::Pages, Lane::Repair, Lane::Bulk, Lane::Knocks}) {
       close(machine, other, lane, true);
       if (reaches(machine, other)) close(other, machine, lane, true);
     }

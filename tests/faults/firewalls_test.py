@@ -1,9 +1,10 @@
 """A firewall blocks TCP and passes UDP, so every lease is renewed and every ping answered."""
 
+import subprocess
 from types import SimpleNamespace
 
 import pytest
-from recording import members, run_checked, wait_for
+from recording import PATIENCE, members, run_checked, wait_for
 from weather import inside
 
 
@@ -50,6 +51,39 @@ def test_a_node_that_can_dial_but_not_be_dialled_is_the_one_to_go(make_cluster):
     host, port = leader["address"].split(":")
     block_tcp(SimpleNamespace(cluster=cluster), f"ip daddr {host} tcp dport {port}")
     cluster.run(4, ["perl", "-e", f"msgsnd msgget({key}, 0), pack('q a6000', 1), 0 or die $!"], timeout=120)
+
+
+def send_large_messages(cluster, node):
+    """To many queues at once, so that some need a new connection."""
+    script = "for $k (1..25) { fork or do { msgsnd msgget($k, 01600), pack('q a6000', 1), 0 or die; exit } } 1 while wait > 0"
+    return cluster.start(node, ["perl", "-e", script])
+
+
+@pytest.mark.parametrize("where", ["one_node", "everywhere"])
+def test_a_node_hears_of_its_expulsion_though_new_connections_are_dropped(scenario, where):
+    run = scenario(begin=False)
+    run.await_whole()
+    idlers = [run.cluster.start(node, ["sh", "-c", "echo; exec sleep 600"], stdout=subprocess.PIPE) for node in run.up]
+    assert all(idler.stdout.readline() for idler in idlers)
+    block_tcp(run, (f"ip daddr {address(run, 3)} " if where == "one_node" else "") + "tcp flags == syn")
+    for node in (3, 4):
+        send_large_messages(run.cluster, node)
+    killed = wait_for("programs to be killed", lambda: [node for node in run.up if idlers[node].poll() is not None])
+    assert where == "everywhere" or killed == [3]
+
+
+@pytest.mark.parametrize("nodes", [4, 5])
+def test_calls_go_on_after_a_crash_while_the_leaders_tcp_is_blocked(scenario, nodes):
+    run = scenario(nodes=nodes, config="copies = 3\n", begin=False)
+    run.await_whole()
+    leader = run.leader()
+    host = address(run, leader)
+    for side in ("saddr", "daddr"):
+        block_tcp(run, f"ip {side} {host}")
+    run.crash(nodes - 1)
+    wait_for("another leader, though no call has missed this one", lambda: run.leader() != leader)
+    posts = "semop(semget($_, 1, 01600), pack 's3', 0, 1, 0) or die for 1..50"
+    run.cluster.run(run.witness(leader), ["perl", "-e", posts], timeout=PATIENCE)
 
 
 def test_a_firewall_between_two_nodes_is_bypassed(scenario):

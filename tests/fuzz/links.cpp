@@ -30,7 +30,7 @@ void run(Input input) {
   links::Links links(1, map, world, world, world, 1);
   while (!input.empty()) {
     const auto choice = input.value<uint8_t>();
-    const auto lane = static_cast<Lane>(1 + choice / 8 % (kLaneCount - 1));
+    const auto lane = links::kLanes[choice / 8 % links::kLanes.size()];
     const auto peer = static_cast<uint16_t>(2 + choice / 32 % 2);
     const Bytes bytes = to_bytes(input.piece());
     switch (choice % 8) {

@@ -4,9 +4,9 @@ import os
 import shutil
 import tempfile
 
-from localcluster import LocalCluster, eventually, run_checked
+from localcluster import LocalCluster, eventually
 from stage import PYTHON, heavy
-from support import PATIENCE, PIPES, comes_true, configured, in_network, read_line
+from support import PATIENCE, PIPES, comes_true, read_line
 from test_known_issues import known
 
 COUNCIL = "127.1.0.150,127.1.0.151,127.1.0.152"
@@ -36,19 +36,6 @@ def test_stops_end_though_an_agent_has_come_back_with_other_settings(agents, fol
     (folder / "new.toml").write_text("pids_per_node = 20000\n")
     agents.start(first, COUNCIL, boot=["sh", "-c", f'exec "$@" --config {folder}/new.toml', "sh"], first_start=False)
     assert comes_true(lambda: all(agent.poll() is not None for agent in old.values()), 100)
-
-
-@heavy
-@known("udp-only-leader-stays", is_race=True)
-def test_calls_go_on_after_a_crash_while_the_leaders_tcp_is_blocked(tmp_path):
-    with configured(tmp_path, 5, "copies = 3\n") as cluster:
-        leader = cluster.status()["leader"].partition(":")[0]
-        rules = "add table ip wall\nadd chain ip wall in { type filter hook input priority 0; }\n"
-        rules += "".join(f"add rule ip wall in ip {side} {leader} meta l4proto tcp drop\n" for side in ("saddr", "daddr"))
-        run_checked([*in_network(cluster), "/usr/sbin/nft", "-f", "-"], input=rules)
-        cluster.drill("crash", 4)
-        calls = cluster.start(3, ["perl", "-e", "semop(semget($_, 1, 01600), pack 's3', 0, 1, 0) or die for 1..50"])
-        assert comes_true(lambda: calls.poll() == 0, 60)
 
 
 @heavy

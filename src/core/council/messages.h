@@ -220,15 +220,13 @@ struct Sounding {
   KS_FIELDS(id)
 };
 
-// From that party to a member and back, always on a direct connection. The answer takes a new one.
+// From that party to a member and back, each way on a new direct connection.
 struct Knock {
-  enum class Kind : uint8_t { First, Afresh, Answer };
-
   uint64_t id = 0;
-  Kind kind = Kind::First;
+  bool is_answer = false;
   Bytes padding = path_padding();
 
-  KS_FIELDS(id, kind, padding)
+  KS_FIELDS(id, is_answer, padding)
 };
 
 // The reply to a Sounding: the count so far.

@@ -78,7 +78,7 @@ class Participant {
   // A name in the list has a new address, which must not be in the list yet.
   void move_listed_address(const Address& from, const Address& to);
 
-  // Frames of Lane::Council and datagrams of Topic::Council. Malformed ones are dropped.
+  // Frames of the council's lanes and datagrams of Topic::Council. Malformed ones are dropped.
   void on_frame(const Address& from, const Bytes& frame);
   void on_datagram(const Address& from, const Bytes& datagram);
 

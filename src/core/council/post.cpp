@@ -44,8 +44,10 @@ size_t Post::resend(const Address& to, Message message) {
   return send(to, std::move(message));
 }
 
-void Post::send_on_connection(const Address& to, const Message& message) {
-  if (to != self_ && !to.is_nowhere()) network_.send(to, Lane::Council, encode(message));
+void Post::dial(const Address& to, const Message& message) {
+  if (to == self_ || to.is_nowhere()) return;
+  network_.disconnect(to, Lane::Knocks);
+  network_.send(to, Lane::Knocks, encode(message));
 }
 
 void Post::transmit(const Address& to, Bytes bytes) {

@@ -31,8 +31,8 @@ class Post {
     next_carrier_ = std::move(next);
   }
 
-  // Never by datagram, and never through a third node.
-  void send_on_connection(const Address& to, const Message& message);
+  // On a new direct connection, which leaves the council's own alone: there may be no way to replace that.
+  void dial(const Address& to, const Message& message);
 
   // Gets `news` to every recipient with a bounded number of sends. Those who get it pass it on. The first
   // recipient of each group does: see tree.h. It also welcomes its group's newcomers. Returns those whom

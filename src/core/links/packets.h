@@ -14,6 +14,7 @@
 namespace keyspan::links {
 
 inline constexpr std::array kLanes{Lane::Calls, Lane::Pages, Lane::Repair, Lane::Bulk};
+inline constexpr size_t kLaneIndices = static_cast<size_t>(kLanes.back()) + 1;
 
 inline size_t index(Lane lane) { return static_cast<size_t>(lane); }
 
@@ -69,8 +70,8 @@ struct Ping {
   NodeId to = kNoNode;
   NodeId relay = kNoNode;
   Kind kind = Kind::Question;
-  Time asked_at;                           // on the asker's clock
-  std::array<Span, kLaneCount> missing{};  // see InStream::missing
+  Time asked_at;                             // on the asker's clock
+  std::array<Span, kLaneIndices> missing{};  // see InStream::missing
   Advice advice;
 
   KS_FIELDS(from, to, relay, kind, asked_at, missing, advice)

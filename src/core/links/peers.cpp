@@ -19,9 +19,9 @@ Offset Channel::report() {
   return reported = in.received();
 }
 
-std::array<Span, kLaneCount> Peer::report() {
+std::array<Span, kLaneIndices> Peer::report() {
   owed_receipt = false;
-  std::array<Span, kLaneCount> missing{};
+  std::array<Span, kLaneIndices> missing{};
   for (Lane lane : kLanes) {
     Channel& channel = channels[index(lane)];
     missing[index(lane)] = {channel.report(), channel.in.missing().end};

@@ -83,7 +83,7 @@ struct Peer {
   Crowding::Share share;
   NodeId aggregator = kNoNode;  // as it advises
   Time aggregator_until;
-  std::array<Channel, kLaneCount> channels;
+  std::array<Channel, kLaneIndices> channels;
   Time direct_until;  // its data packets neither go through an aggregator nor fan out
   Bundle bundle;      // of other nodes' data packets for it
   size_t bundled = 0;
@@ -101,7 +101,7 @@ struct Peer {
   bool seeks_relay = false;        // though pings pass, since connections do not
   Time knock_at = kNever;          // while it is relayed for that reason: when to try a direct connection
 
-  std::array<Span, kLaneCount> report();
+  std::array<Span, kLaneIndices> report();
   void shun_detours(Time now);
 };
 

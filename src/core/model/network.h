@@ -6,9 +6,11 @@
 namespace keyspan {
 
 // Each lane is a connection of its own, so that a call never waits behind pages or repair, nor a miss
-// behind long runs of pages, which are bulk.
-enum class Lane : uint8_t { Council, Calls, Pages, Repair, Bulk };
-inline constexpr size_t kLaneCount = 5;
+// behind long runs of pages, which are bulk. The council tests paths on the last one.
+enum class Lane : uint8_t { Council, Calls, Pages, Repair, Bulk, Knocks };
+inline constexpr size_t kLaneCount = 6;
+
+constexpr bool is_the_councils(Lane lane) { return lane == Lane::Council || lane == Lane::Knocks; }
 
 // Whom a datagram is for. Data packets carry programs' data. They are sealed with a key that only their two
 // agents have, so they get through only once each agent has had a datagram of another topic from the other.

@@ -219,7 +219,7 @@ void Node::open(NodeId from, Envelope envelope) {
 }
 
 void Node::on_frame(const Address& from, Lane lane, Bytes frame) {
-  if (lane == Lane::Council) {
+  if (is_the_councils(lane)) {
     council_.on_frame(from, frame);
   } else {
     links_.on_frame(from, lane, std::move(frame));
@@ -235,7 +235,7 @@ void Node::on_datagram(const Address& from, Topic topic, const Bytes& datagram) 
 }
 
 void Node::on_connection_lost(const Address& peer, Lane lane) {
-  if (lane != Lane::Council) links_.on_connection_lost(peer, lane);
+  if (!is_the_councils(lane)) links_.on_connection_lost(peer, lane);
 }
 
 }  // namespace keyspan::node

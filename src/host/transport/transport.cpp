@@ -224,7 +224,7 @@ void Transport::on_failure(Wire& wire, Connection::Failure failure) {
 
 // Calls and the council must not queue for a worker behind pages.
 bool Transport::lend(Wire& wire) {
-  const bool bulk_lane = wire.route.second != Lane::Calls && wire.route.second != Lane::Council;
+  const bool bulk_lane = wire.route.second != Lane::Calls && !is_the_councils(wire.route.second);
   if (!bulk_lane || !wire.greeted || !wire.connection.has_bulk() ||
       !workers_.needed_for(wire.connection.queued_bytes()))
     return false;

@@ -53,7 +53,8 @@ void LinkDisputes::review() {
     return now - each.second.repeated_at > kComplaintLapse || is_out(each.first.first) ||
            is_out(each.first.second);
   });
-  const bool doubts_itself = !raft_.has_stood_aside() && is_hard_to_reach();
+  if (raft_.idle()) idle_at_ = now;
+  const bool doubts_itself = !raft_.has_stood_aside() && (is_hard_to_reach() || is_stuck());
   absl::erase_if(counts_, [&](const auto& each) {
     return now - each.second.opened_at > kCountLapse || is_out(each.first) ||
            (complaints_.empty() && !doubts_itself);
@@ -64,7 +65,7 @@ void LinkDisputes::review() {
     }
     if (has_better_successor()) {
       KS_PROBE("council: badly connected leader stood aside");
-      spdlog::warn("council: {} stops leading: it reaches few members, and another voter reaches most",
+      spdlog::warn("council: {} stops leading: it reaches few members, and another voter reaches more",
                    context_.self.name);
       return raft_.stand_aside();
     }
@@ -96,11 +97,14 @@ bool LinkDisputes::is_hard_to_reach() const {
   return relayed > 0 && 2 * (silent + relayed) >= ledger_.map().members.size();
 }
 
+bool LinkDisputes::is_stuck() const { return context_.now() - idle_at_ > ledger_.map().settings.lease; }
+
 bool LinkDisputes::has_better_successor() const {
   const size_t half = std::min(ledger_.map().members.size(), ReachabilityProbe::kMostWitnesses) / 2;
   const std::optional<uint32_t> own = reach_of(context_.self.node, context_.now());
-  return own && *own <= half && std::ranges::any_of(raft_.log().voters(), [&](const Voter& voter) {
-           return reach_of(voter.node, context_.now()) > half;
+  return own && std::ranges::any_of(raft_.log().voters(), [&](const Voter& voter) {
+           const std::optional<uint32_t> reach = reach_of(voter.node, context_.now());
+           return (*own <= half && reach > half) || (is_stuck() && reach >= 2 * std::max(*own, 1U));
          });
 }
 

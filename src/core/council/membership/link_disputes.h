@@ -13,6 +13,8 @@ namespace keyspan::council {
 // relay. A leader that loses hands over, and leaves the verdict to its successor.
 //
 // So does a leader that reaches few members, if another voter reaches most. It would take others for silent.
+// And so does one that cannot commit, if another voter reaches twice as many: a large decision needs
+// connections.
 class LinkDisputes {
  public:
   LinkDisputes(Context& context, Raft& raft, const Ledger& ledger, Roster& roster,
@@ -43,6 +45,7 @@ class LinkDisputes {
 
   bool is_trusted(const Pair& pair) const;
   bool is_hard_to_reach() const;
+  bool is_stuck() const;
   void open_count(NodeId node);
   void ask();
   std::optional<uint32_t> reach_of(NodeId node, Time at) const;
@@ -58,6 +61,7 @@ class LinkDisputes {
   absl::btree_map<Pair, Complaint> complaints_;
   absl::btree_map<NodeId, Count> counts_;
   Time reviewed_at_ = context_.now();
+  Time idle_at_ = context_.now();  // when the whole log was last seen committed
 };
 
 }  // namespace keyspan::council

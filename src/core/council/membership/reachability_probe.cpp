@@ -5,7 +5,7 @@
 namespace keyspan::council {
 namespace {
 
-// An earlier cut may have left a connection in back-off, so the second try takes new ones.
+// A lost packet may have left a connection in back-off.
 constexpr Duration kRetryAfter = 500ms;
 
 }  // namespace
@@ -18,32 +18,30 @@ void ReachabilityProbe::receive(const Address& leader, const Sounding& sounding,
       answered_[member.address] = node == context_.self.node;
     }
     retry_at_ = context_.now() + kRetryAfter;
-    knock_on_the_silent(Knock::Kind::First);
+    knock_on_the_silent();
   } else if (context_.now() >= retry_at_) {
     retry_at_ = kNever;
-    knock_on_the_silent(Knock::Kind::Afresh);
+    knock_on_the_silent();
   }
   const auto count = std::ranges::count_if(answered_, [](const auto& witness) { return witness.second; });
   context_.post.send(leader, Reach{id_, context_.self.node, static_cast<uint32_t>(count)});
 }
 
-void ReachabilityProbe::knock_on_the_silent(Knock::Kind kind) {
+void ReachabilityProbe::knock_on_the_silent() {
   for (const auto& [address, answered] : answered_) {
     if (answered) continue;
-    if (kind == Knock::Kind::Afresh) context_.post.reconnect(address);
-    context_.post.send_on_connection(address, Knock{id_, kind});
+    context_.post.dial(address, Knock{id_});
   }
 }
 
 void ReachabilityProbe::receive(const Address& from, const Knock& knock) {
-  if (knock.kind == Knock::Kind::Answer) {
+  if (knock.is_answer) {
     const auto witness = answered_.find(from);
     if (knock.id == id_ && witness != answered_.end()) witness->second = true;
     return;
   }
   // An answer on the knocker's own connection would hide that nobody can dial it.
-  context_.post.reconnect(from);
-  context_.post.send_on_connection(from, Knock{knock.id, Knock::Kind::Answer});
+  context_.post.dial(from, Knock{knock.id, true});
 }
 
 }  // namespace keyspan::council

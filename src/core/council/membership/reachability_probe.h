@@ -21,7 +21,7 @@ class ReachabilityProbe {
   void receive(const Address& from, const Knock& knock);
 
  private:
-  void knock_on_the_silent(Knock::Kind kind);
+  void knock_on_the_silent();
 
   Context& context_;
   uint64_t id_ = 0;
