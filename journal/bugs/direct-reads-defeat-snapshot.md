@@ -1,11 +1,20 @@
-# Direct reads defeat a snapshot
+# Direct reads defeated a snapshot
 
-**Open.** A model tester found this in 0.6.0. With twelve processes reading into a segment with `O_DIRECT`, nearly every try deadlocked. The job paused for up to 13 s at a time, and the command failed. Nothing is lost.
+A model tester found this in 0.6.0.
 
-A read has pinned some pages and needs the next, which the hold refuses. These cures were reasoned, and none was built:
+**How it showed.** With twelve processes reading into a segment with `O_DIRECT`, nearly every try deadlocked. The job paused for up to 13 s at a time, and the command failed. Nothing was lost.
 
-| Way | Why not |
+**Cause.** A read had pinned some pages and needed the next, which the hold refused. The hold waited for the pinned ones.
+
+**Fix.** From the second try on, every node closes a gate before the hold. A write fault passes it only if the page before is pinned, or the one that its thread last got, and it maps only its own page. So an open read goes on until it holds nothing, and a new one waits at its first page. The shards are flushed until none finds a write right, and only then held. The gate only delays faults, and opens by itself when the try ends, so it has no part in the snapshot's exactness.
+
+**Test.** tests/clients/test_snapshot_transfers.py, with one buffer and with 16. Without the fix both fail after 50 s.
+
+**Cost.** Nothing for a snapshot that succeeds at its first try. Beside direct reads that try is still lost. The longest pause was 0.8 to 1.6 s, on overloaded cores.
+
+| Another way | Why not |
 |---|---|
-| Let a fault pass the hold while the page before it is pinned | Without fetching ahead it takes a round trip for each page. With it, a streaming reader has begun its next read before anyone looks. |
-| Hold the pages in ascending order, as transfers take them | It takes a round for each transfer, and only chases a reader that streams. |
-| Have every node keep new transfers waiting, and finish the open ones | This should work. It needs a gate in the shim and the tracer. |
+| Let a fault pass the shard's hold while the page before it is pinned | It takes a round trip for each page. At the gate, rights still come ahead, and only their mapping is page by page. |
+| Hold the pages in ascending order | It only chases a reader that streams. |
+| Stop new transfers in the shim and the tracer | They do not see every call that pins. |
+| Copy pinned pages as they are, once all else is still | It needs a new kind of save, and a mistake there would give a wrong snapshot. |

@@ -2,24 +2,13 @@
 
 import os
 import shutil
-import tempfile
 
 from localcluster import LocalCluster, eventually
-from stage import PYTHON, heavy
-from support import PATIENCE, PIPES, comes_true, read_line
+from stage import heavy
+from support import PATIENCE, comes_true
 from test_known_issues import known
 
 COUNCIL = "127.1.0.150,127.1.0.151,127.1.0.152"
-LOADER = """
-import ctypes, os, sys, time
-libc, size = ctypes.CDLL(None), 8 << 20
-libc.shmat.restype = ctypes.c_long
-part = (ctypes.c_char * size).from_address(libc.shmat(libc.shmget(1, 12 * size, 0o1600), None, 0) + int(sys.argv[2]) * size)
-file = os.open(sys.argv[1], os.O_RDONLY | os.O_DIRECT)
-print(os.preadv(file, [part], 0), flush=True)
-while os.preadv(file, [part], 0):
-    time.sleep(0.001)
-"""
 
 
 @heavy
@@ -55,18 +44,6 @@ def test_a_cluster_that_was_stopped_one_by_one_starts_with_the_listed_machines_l
     for byte in everyone:
         agents.start(byte, COUNCIL, first_start=False)
     assert comes_true(lambda: agents.status(150).get("serving"), 25)
-
-
-@heavy
-@known("direct-reads-defeat-snapshot", is_race=True)
-def test_a_job_that_keeps_reading_directly_into_a_segment_can_be_saved(tmp_path):
-    with LocalCluster(3) as cluster, tempfile.NamedTemporaryFile(dir="/var/tmp") as traces:
-        traces.write(os.urandom(8 << 20))
-        traces.flush()
-        for loader in [cluster.start(slot % 3, [*PYTHON, LOADER, traces.name, slot], **PIPES) for slot in range(12)]:
-            read_line(loader.stdout)
-        for _ in range(4):
-            assert cluster.keyspan("space", "snapshot", "default", tmp_path / "saved", "--wait", 10, check=False).returncode == 0
 
 
 @heavy

@@ -28,7 +28,7 @@ SpaceCopy::SpaceCopy(Node& node, const Clock& clock, SnapshotId id, sysv::Creden
       clock_(clock),
       id_(id),
       who_(std::move(who)),
-      options_(options),
+      options_(std::move(options)),
       give_up_at_(clock.now() + patience),
       done_(std::move(done)),
       longest_hold_(kFirstHold) {
@@ -59,7 +59,10 @@ void SpaceCopy::begin_attempt() {
   attempt_ = std::make_shared<bool>();
   retry_at_ = kNever;
   ask_objects(ObjectStep::Survey, {}, [this](const Statuses& objects) {
-    for (const auto& [shard, segments] : segments_in(objects)) page_shards_.insert(shard);
+    for (const auto& [shard, segments] : segments_in(objects)) {
+      page_shards_.insert(shard);
+      for (const SegmentInfo& segment : segments) segments_.insert(segment.id);
+    }
     for (const auto& [shard, status] : objects) has_transits_ |= status.has_had_transits;
     flush();
   });
@@ -87,14 +90,40 @@ void SpaceCopy::bar_locks(std::vector<int32_t> holders) {
 // Pages come first, since their saves can wait for a dying process's last call. But a message on its way into
 // a segment surely waits for a page.
 void SpaceCopy::hold() {
-  const auto survey = [this](const auto&) {
+  const auto survey = [this](const auto&...) {
     ask_objects(ObjectStep::Survey, {}, std::bind_front(&SpaceCopy::take_objects, this), sysv::kSpacesShard);
   };
   if (has_transits_)
-    return ask_objects(ObjectStep::Hold, {},
-                       [this, survey](const Statuses&) { ask_pages(PageStep::Hold, {}, survey); });
-  ask_pages(PageStep::Hold, {},
-            [this, survey](const Answers&) { ask_objects(ObjectStep::Hold, {}, survey); });
+    return ask_objects(ObjectStep::Hold, {}, [this, survey](const Statuses&) { hold_pages(survey); });
+  hold_pages([this, survey] { ask_objects(ObjectStep::Hold, {}, survey); });
+}
+
+// A transfer that has pinned one page and needs the next would wait for the hold, and the hold for it. The
+// gate takes a word with every node, so the first try goes without.
+void SpaceCopy::hold_pages(const std::function<void()>& next) {
+  const auto hold = [this, next] {
+    ask_pages(PageStep::Hold, {}, [this, next](const Answers&) {
+      open_gate();
+      next();
+    });
+  };
+  if (longest_hold_ == kFirstHold || !options_.gate) return hold();
+  has_closed_gate_ = true;
+  options_.gate(segments_, retry_at_ - clock_.now(), [this, attempt = std::weak_ptr(attempt_), hold] {
+    if (!attempt.expired()) await_transfers(hold);
+  });
+}
+
+// Only a page with a write right can be pinned for a transfer into it.
+void SpaceCopy::await_transfers(const std::function<void()>& next) {
+  ask_pages(PageStep::Flush, {}, [this, next](const Answers& answers) {
+    const auto had_writers = [](const auto& each) { return each.second.had_writers; };
+    std::ranges::any_of(answers, had_writers) ? await_transfers(next) : next();
+  });
+}
+
+void SpaceCopy::open_gate() {
+  if (std::exchange(has_closed_gate_, false)) options_.gate(segments_, {}, [] {});
 }
 
 // The instant is that of the directory's answer, when every shard is still.
@@ -159,6 +188,7 @@ void SpaceCopy::retry() {
 }
 
 void SpaceCopy::fail(const std::string& why) {
+  open_gate();
   end_attempt();
   std::exchange(done_, nullptr)(absl::FailedPreconditionError(why));
 }

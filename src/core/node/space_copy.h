@@ -14,10 +14,15 @@ namespace keyspan::node {
 // shards make it still. When the last has answered, nothing in the space can change.
 class SpaceCopy {
  public:
+  // Has every node keep writes to the segments waiting for that long, but for direct transfers that have
+  // begun. No time lets them go on.
+  using Gate = std::function<void(const std::set<pages::SegmentId>&, Duration, std::function<void()> next)>;
+
   struct Options {
     bool unlocked = false;     // no process may have a SEM_UNDO adjustment at the instant
     bool keeps_still = false;  // the space stays as it was copied for as long as the copies do
     sysv::Copy::Scope scope = sysv::Copy::Scope::Both;
+    Gate gate;
   };
 
   struct Share {
@@ -59,6 +64,9 @@ class SpaceCopy {
   void flush();
   void bar_locks(std::vector<int32_t> holders);
   void hold();
+  void hold_pages(const std::function<void()>& next);
+  void await_transfers(const std::function<void()>& next);
+  void open_gate();
   void take_objects(const Statuses& directory);
   void take_pages(const sysv::SpaceRecord& space, const Statuses& objects);
   void begin_pause();
@@ -82,6 +90,8 @@ class SpaceCopy {
   std::function<void(absl::StatusOr<Outcome>)> done_;
   std::shared_ptr<bool> attempt_;
   std::set<ShardId> page_shards_;  // that take part
+  std::set<pages::SegmentId> segments_;
+  bool has_closed_gate_ = false;
   Duration longest_hold_;
   bool has_transits_ = false;
   Time retry_at_ = kNever;

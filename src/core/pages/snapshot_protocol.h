@@ -46,8 +46,9 @@ struct SnapshotAnswer {
   uint64_t pieces = 0;
   uint64_t pages = 0;
   ExtentCopy copy;
+  bool had_writers = false;  // when a Flush came
 
-  KS_FIELDS(ok, has_lost_pages, pieces, pages, copy)
+  KS_FIELDS(ok, has_lost_pages, pieces, pages, copy, had_writers)
 };
 
 }  // namespace keyspan::pages

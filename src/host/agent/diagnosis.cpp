@@ -161,6 +161,11 @@ void Diagnosis::answer(const Json& question, const Reply& reply) {
     for (const uint32_t pid : question.at("pids")) agent_.warden()->pass_pids(pid);
     return reply(Json::object());
   }
+  if (command == "close-gate") {
+    for (const pages::SegmentId segment : question.at("segments"))
+      agent_.pager().close_gate(segment, question.at("ms").get<int>() * 1ms);
+    return reply(Json::object());
+  }
   if (command == "revive")
     return agent_.pager().revive(question.at("segment"), [reply] { reply(Json::object()); });
   if (command == "callers") return reply(callers(*agent_.server(), user));

@@ -164,10 +164,15 @@ void SnapshotServer::copy(Client& client, const admin::CopySpace& request, const
   };
   sysv::Credentials who = client.who;
   who.space = space.id;
+  const auto gate = [this](const std::set<pages::SegmentId>& segments, Duration time,
+                           std::function<void()> next) {
+    broadcast_.ask({{"command", "close-gate"}, {"user", 0}, {"segments", segments}, {"ms", time / 1ms}},
+                   time / 4, [next = std::move(next)](const Broadcast::Json&) { next(); });
+  };
   client.copies.push_back(std::make_unique<node::SpaceCopy>(
       node_, loop_.clock(), client.last_copy, who,
-      node::SpaceCopy::Options{request.unlocked, request.keeps_still, request.scope}, request.patience_s * 1s,
-      done));
+      node::SpaceCopy::Options{request.unlocked, request.keeps_still, request.scope, gate},
+      request.patience_s * 1s, done));
 }
 
 void SnapshotServer::serve(uint64_t /*id*/, const admin::ReadPiece& request, const Reply& reply) {

@@ -83,6 +83,10 @@ void Pager::wake(const Wake& wake, std::function<void(int64_t)> done) {
   parts_->futexes.wake(wake, std::move(done));
 }
 
+void Pager::close_gate(pages::SegmentId segment, Duration time) {
+  parts_->memory.gate().close(segment, time);
+}
+
 void Pager::revive(pages::SegmentId segment, std::function<void()> done) {
   parts_->memory.revival().revive(segment, std::move(done));
 }

@@ -46,6 +46,9 @@ class Pager {
   // The segment's lost pages have been cleared. Once `done` is called, none gives SIGBUS here any more.
   void revive(pages::SegmentId segment, std::function<void()> done);
 
+  // See TransferGate.
+  void close_gate(pages::SegmentId segment, Duration time);
+
   // Lets a process's exit or exec go on before a pinned page is saved, since a driver may unpin it only as
   // the process's files close. Its undo and detaches still wait. False if it waits for no such page.
   bool let_go(int32_t pid);

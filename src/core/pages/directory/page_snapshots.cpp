@@ -100,7 +100,8 @@ void PageSnapshots::take_when_saved(Snapshot& snapshot, const Extents& extents, 
         (record.saved().pages | record.lost()).any())
       snapshot.pieces.push_back({{id, record.saved()}, record.lost().any(), record.rewrites()});
   }
-  answer(snapshot.taker, *std::exchange(snapshot.unanswered, std::nullopt), {true}, step);
+  answer(snapshot.taker, *std::exchange(snapshot.unanswered, std::nullopt),
+         {.ok = true, .had_writers = snapshot.last_grant != 0}, step);
 }
 
 // False if the copy has come to need memory that is short.

@@ -296,8 +296,10 @@ void NodeMemory::map(const Fault& fault, std::span<const PageRange> ranges, Acce
   const auto is_held_back = [&](PageRange range) {
     return io_holds_.holds_back(fault.segment, range, access);
   };
-  if (std::ranges::any_of(ranges, is_held_back)) {
-    if (is_held_back(alone)) {
+  const bool is_at_gate = access == Access::Write && gate_.is_closed(fault.segment);
+  if (is_at_gate || std::ranges::any_of(ranges, is_held_back)) {
+    if (is_at_gate ? !gate_.admit(fault) || io_holds_.holds_back(fault.segment, alone, Access::Read)
+                   : is_held_back(alone)) {
       held_back_.insert_or_assign({fault.thread, fault.cookie}, HeldBack{fault, access});
       return;
     }
@@ -459,7 +461,8 @@ bool NodeMemory::deaths_committed() {
 }
 
 bool NodeMemory::can_go_on(const HeldBack& held) const {
-  return !io_holds_.holds_back(held.fault.segment, {held.fault.page, 1}, held.access);
+  return !gate_.is_closed(held.fault.segment) &&
+         !io_holds_.holds_back(held.fault.segment, {held.fault.page, 1}, held.access);
 }
 
 Time NodeMemory::next_deadline() const {
@@ -469,12 +472,13 @@ Time NodeMemory::next_deadline() const {
       std::ranges::any_of(fillings_, std::bind_front(&NodeMemory::is_ready, this)) ||
       std::ranges::any_of(held_back_, [&](const auto& entry) { return can_go_on(entry.second); });
   return has_news ? Time()
-                  : std::min({io_holds_.next_deadline(), prover_.next_deadline(),
+                  : std::min({io_holds_.next_deadline(), gate_.next_deadline(), prover_.next_deadline(),
                               delayed_.empty() ? kNever : delayed_.begin()->first});
 }
 
 bool NodeMemory::poll() {
   io_holds_.poll();
+  gate_.poll();
   follow_drops();
   const bool proved = prover_.poll();
   while (!delayed_.empty() && delayed_.begin()->first <= wiring_.now()) {

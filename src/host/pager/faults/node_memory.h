@@ -14,6 +14,7 @@
 #include "pager/futex/lock_turns.h"
 #include "pager/futex/unlock_watch.h"
 #include "pager/io_holds/io_holds.h"
+#include "pager/io_holds/transfer_gate.h"
 #include "pager/proofs/prover.h"
 #include "pager/remote_exec/remote_execs.h"
 #include "pager/silence/silence.h"
@@ -35,6 +36,7 @@ class NodeMemory final : public pages::Memory {
 
   // Asks again for poisoned pages, which may have been handed back, and forgets threads that have ended.
   void sweep();
+  TransferGate& gate() { return gate_; }
   Revival& revival() { return revival_; }
   bool idle() const { return threads_.empty(); }
   bool awaits_pinned_page() const { return io_holds_.is_any_awaited(); }
@@ -111,7 +113,7 @@ class NodeMemory final : public pages::Memory {
     IoHolds::Folios folios;
   };
 
-  // See IoHolds::holds_back.
+  // See IoHolds::holds_back and TransferGate.
   struct HeldBack {
     pages::Fault fault;
     pages::Access access;
@@ -149,6 +151,7 @@ class NodeMemory final : public pages::Memory {
   Spaces& spaces_;
   FutexWatch& futexes_;
   IoHolds io_holds_;
+  TransferGate gate_{wiring_, segments_};
   absl::btree_map<std::pair<uint32_t, uint64_t>, HeldBack> held_back_;  // by thread and cookie
   std::vector<Filling> fillings_;
   UnlockWatch unlocks_{wiring_, segments_};
