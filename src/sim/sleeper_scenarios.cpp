@@ -25,17 +25,20 @@ void unreachable_receivers_take_nothing(Simulation& sim) {
   Process &early = s.stranger(), &sender = s.stranger();
   const int victim = machine_of(early);
   const int32_t queue = s.make_queue(sender);
-  s.begin_to_sleep(early, receive(queue, 1));
+  const Stage::Answer first = s.begin_to_sleep(early, receive(queue, 1));
   const Action heal = sim.random().percent(50) ? s.faults.block_connections(victim, false)
                                                : s.faults.cut(s.cluster.except({victim}), {victim}, false);
   const std::string text(7000, 'x');
   for (const int type : {1, 2}) s.call(sender, send(queue, type, text));
-  s.begin(s.spawn(victim), receive(queue, 2, IPC_NOWAIT));
+  const Stage::Answer second = s.begin(s.spawn(victim), receive(queue, 2, IPC_NOWAIT));
   sim.run_for(1s);
   s.faults.crash(victim);
   heal();
-  for (const int type : {1, 2})
-    s.expect(s.call(sender, receive(queue, type, IPC_NOWAIT)).value == std::ssize(text));
+  for (const auto& [type, answer] : {std::pair(1, first), {2, second}}) {
+    const bool has_returned = text_of(answer->value_or(sysv::Result())) == text;
+    s.expect(s.call(sender, receive(queue, type, IPC_NOWAIT)).value ==
+             (has_returned ? -ENOMSG : std::ssize(text)));
+  }
 }
 
 void dead_sleeper_takes_no_units(Simulation& sim) {

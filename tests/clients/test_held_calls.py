@@ -223,6 +223,22 @@ def test_a_claimed_message_arrives_though_the_path_from_its_head_is_stuck(world)
 
 
 @on_a_cluster
+def test_claimed_messages_arrive_though_a_large_offer_is_stuck_ahead_of_their_answers(world):
+    queue, sizes = world.make("libc.msgget({key}, 0o1600)"), [64, 64, 64, 6000, 64]
+    receivers = [world.spawn(VICTIM) for _ in sizes]
+    for receiver in receivers:
+        receiver.begin(f"libc.msgrcv({queue}, ctypes.create_string_buffer(6008), 6000, 0, 0)")
+        world.settle(receiver)
+    nft = inside(world.machines, "nft")
+    run_checked([*nft, f"table ip wall {{ chain in {{ type filter hook input priority 0; ip daddr 127.1.0.{100 + VICTIM} meta l4proto tcp drop; }}; }}"])
+    try:
+        assert not any(world.observer(f"[libc.msgsnd({queue}, bytes([1]) + bytes(6007), size, 0) for size in {sizes}]"))
+        assert [receiver.result() for receiver in receivers] == sizes
+    finally:
+        run_checked([*nft, "delete table ip wall"])
+
+
+@on_a_cluster
 def test_a_signal_ends_a_sleep_though_a_sibling_runs_its_handler(world):
     take, _, _ = taking(world, "value")
     world.victim(f"libc.signal({int(signal.SIGALRM)}, libc.getpid)")

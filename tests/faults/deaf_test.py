@@ -2,11 +2,11 @@
 
 import pytest
 from cuts_test import others
-from firewalls_test import address, block_tcp, unblock_tcp
+from firewalls_test import address, block_tcp, block_texts, unblock_tcp
 from random_test import play
 from recording import FIRST_SET_KEY, ask
 
-SMALL, LARGE = 8, 512  # words; a large text travels only by TCP
+SMALL, LARGE = 8, 512  # words; a large text travels by TCP
 
 
 def busy_queues(scenario, words, **options):
@@ -23,16 +23,30 @@ def test_a_node_receives_nothing(scenario, words):
     run.verdict(killed=[4], lost_pages=0)
 
 
-def test_a_node_receives_no_tcp(scenario):
-    """It has no copy of the queue, so the others go on sending."""
+def one_queue_and_an_outsider(scenario):
+    """That node has no copy of the queue, so the others go on sending when it is cut."""
     run = busy_queues(scenario, LARGE, queues=1, page_load=0)
     (chain,) = (found["chain"] for found in ask(run.cluster, 0, "objects")["objects"]
                 if found["kind"] == "queue" and found["key"] == FIRST_SET_KEY)
     victim = max(node for node in run.up if f"node{node}" not in chain)
-    run.isolate(victim, lambda: block_tcp(run, f"ip daddr {address(run, victim)}"), kind="deafen")
+    return run, victim, f"ip daddr {address(run, victim)}"
+
+
+def test_a_node_receives_only_small_datagrams(scenario):
+    run, victim, packets = one_queue_and_an_outsider(scenario)
+    run.isolate(victim, lambda: (block_tcp(run, packets), block_texts(run, packets)), kind="deafen")
     unblock_tcp(run)
     run.rejoin(victim)
     run.verdict(killed=[victim], lost_pages=0)
+
+
+def test_a_node_receives_no_tcp_for_a_while(scenario):
+    run, victim, packets = one_queue_and_an_outsider(scenario)
+    with run.fault("disturb", victim):
+        block_tcp(run, packets)
+        run.work(3)
+        unblock_tcp(run)
+    run.verdict(killed=[], lost_pages=0)
 
 
 def test_random_faults_beside_large_messages(scenario):

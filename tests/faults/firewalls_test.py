@@ -17,6 +17,11 @@ def block_tcp(run, packets):
     run_checked([*inside(run.cluster, "nft"), f"table ip wall {{ chain in {{ {chain} }}; }}"])
 
 
+def block_texts(run, packets):
+    """Drops full datagrams, by which a large message would get round blocked TCP."""
+    run_checked([*inside(run.cluster, "nft"), f"add rule ip wall in {packets} udp length > 1300 drop"])
+
+
 def unblock_tcp(run):
     run_checked([*inside(run.cluster, "nft"), "delete table ip wall"])
 
@@ -50,6 +55,7 @@ def test_a_node_that_can_dial_but_not_be_dialled_is_the_one_to_go(make_cluster):
                if queue["chain"][0] == leader["name"] and "node4" not in queue["chain"])
     host, port = leader["address"].split(":")
     block_tcp(SimpleNamespace(cluster=cluster), f"ip daddr {host} tcp dport {port}")
+    block_texts(SimpleNamespace(cluster=cluster), f"ip daddr {host}")
     cluster.run(4, ["perl", "-e", f"msgsnd msgget({key}, 0), pack('q a6000', 1), 0 or die $!"], timeout=120)
 
 
@@ -65,7 +71,9 @@ def test_a_node_hears_of_its_expulsion_though_new_connections_are_dropped(scenar
     run.await_whole()
     idlers = [run.cluster.start(node, ["sh", "-c", "echo; exec sleep 600"], stdout=subprocess.PIPE) for node in run.up]
     assert all(idler.stdout.readline() for idler in idlers)
-    block_tcp(run, (f"ip daddr {address(run, 3)} " if where == "one_node" else "") + "tcp flags == syn")
+    packets = f"ip daddr {address(run, 3)}" if where == "one_node" else ""
+    block_tcp(run, f"{packets} tcp flags == syn")
+    block_texts(run, packets)
     for node in (3, 4):
         send_large_messages(run.cluster, node)
     killed = wait_for("programs to be killed", lambda: [node for node in run.up if idlers[node].poll() is not None])

@@ -20,6 +20,8 @@ constexpr Duration kMeasureEvery = 100ms;
 constexpr int kUngathered = 3;  // a burst this long leaves at once: a lock's claim, release and next take
 constexpr Offset kWorthAHandshake = 32 << 10;
 constexpr size_t kMostEagerHandshakes = 64;  // members
+constexpr Duration kStuckAfter = 500ms;
+constexpr Duration kDoubleFor = 20s;  // longer than it takes to expel a node whose connections are blocked
 
 static_assert(DataPacket::kOverhead + Flight::kPiece <= kBundleRoom);
 
@@ -146,6 +148,33 @@ void Links::send_frames(Peer& peer, Lane lane, const Address& hop) {
     network_.send(hop, lane,
                   encode(Frame{self_, peer.id, peer.relay, channel.report(), doubts, std::move(*piece)}));
   }
+  double_frames(peer, lane);
+}
+
+// The peer has just answered a direct ping, and said what it has.
+void Links::notice_stuck_calls(Peer& peer) {
+  Channel& channel = peer.channels[index(Lane::Calls)];
+  const Time now = clock_.now();
+  if (channel.out.acknowledged() >= channel.framed || !paths_.has_few_stalled() ||
+      now - channel.moved_at < peers_.paced(kStuckAfter) + peer.slack)
+    return;
+  KS_PROBE("links: stuck calls go in datagrams too");
+  channel.doubled_until = now + peers_.paced(kDoubleFor);
+  channel.doubled = 0;
+  double_frames(peer, Lane::Calls);
+}
+
+// A node that can claim a message by datagram must get the answer that way too, or the message is lost at its
+// expulsion. But the answer may be behind a frame. So once the frames of calls have stuck, datagrams carry
+// the same bytes, a few at a time. The stream ignores whichever comes second.
+void Links::double_frames(Peer& peer, Lane lane) {
+  Channel& channel = peer.channels[index(lane)];
+  const Offset acknowledged = channel.out.acknowledged();
+  if (acknowledged >= channel.framed || acknowledged < channel.doubled ||
+      clock_.now() >= channel.doubled_until)
+    return;
+  channel.doubled = std::min(channel.framed, acknowledged + kReportDataPacketsAbove);
+  send_again(peer, lane, {acknowledged, channel.doubled});
 }
 
 // The peer itself, unless it has named an aggregator that data packets can reach.
@@ -271,6 +300,7 @@ void Links::on_ping(const Address& from, const Ping& ping) {
   if (ping.kind != Ping::Kind::Question && ping.kind != Ping::Kind::Answer) return;
   if (ping.relay == kNoNode) on_met(*peer, ping);
   if (ping.kind == Ping::Kind::Answer) {
+    if (ping.relay == kNoNode) notice_stuck_calls(*peer);
     path_probes_.note_answer(*peer, ping);
     paths_.on_answer(*peer, ping);
   }
@@ -355,6 +385,7 @@ void Links::acknowledge(Peer& peer, Lane lane, Offset received) {
   channel.flight.on_progress(received);
   peers_.set_alarm(peer, channel.flight.time_out());
   if (channel.out.unsent() > 0) peers_.mark_dirty(peer, lane);
+  double_frames(peer, lane);
 }
 
 void Links::on_report(Peer& peer, Lane lane, Span missing) {

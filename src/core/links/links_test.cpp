@@ -44,7 +44,7 @@ class LinksTest : public testing::Test, public TestEnd::Wire {
 
   void send(size_t size) {
     sent_.push_back(std::to_string(sent_.size()) + std::string(size, '.'));
-    ends_.at(1).links.send(2, Lane::Calls, Bytes(sent_.back()));
+    ends_.at(1).links.send(2, lane_, Bytes(sent_.back()));
   }
 
   void run(Duration duration) {
@@ -74,6 +74,7 @@ class LinksTest : public testing::Test, public TestEnd::Wire {
   bool all_arrived() { return ends_.at(2).got == sent_; }
 
   Time now_{100s};
+  Lane lane_ = Lane::Calls;
   Duration step_ = 10ms;  // also how long a packet takes
   std::map<uint32_t, End> ends_;
   std::set<std::pair<uint32_t, uint32_t>> cuts_;
@@ -340,6 +341,7 @@ TEST_F(LinksTest, ReportsATrustedPeerThatNoPathReachesAndResumesAfterTheHeal) {
 }
 
 TEST_F(LinksTest, KeepsItsRelayWhileTheDirectPathDropsLargePackets) {
+  lane_ = Lane::Pages;
   drops_frame_ = [](uint32_t from, uint32_t to, const Bytes& frame) {
     return from + to == 3 && frame.size() > 9000;
   };
@@ -357,6 +359,7 @@ TEST_F(LinksTest, KeepsItsRelayWhileTheDirectPathDropsLargePackets) {
 }
 
 TEST_F(LinksTest, ASlowPathWithBlockedConnectionsIsRelayedBeforeItIsReported) {
+  lane_ = Lane::Pages;
   step_ = 250ms;
   drops_frame_ = [](uint32_t from, uint32_t to, const Bytes&) { return from + to == 3; };
   send(100'000);
@@ -368,6 +371,16 @@ TEST_F(LinksTest, ASlowPathWithBlockedConnectionsIsRelayedBeforeItIsReported) {
   send(100'000);
   run(30s);
   EXPECT_EQ(ends_.at(1).unreachable, std::set<NodeId>{2});
+}
+
+TEST_F(LinksTest, CallsOfAnySizeNeedNoConnection) {
+  drops_frame_ = [](uint32_t, uint32_t, const Bytes&) { return true; };
+  for (const size_t size : {100'000, 10}) send(size);
+  run(2s);
+  ASSERT_TRUE(all_arrived());
+  for (const size_t size : {6000, 10}) send(size);
+  run(100ms);
+  EXPECT_TRUE(all_arrived()) << "only the first waits to be found stuck";
 }
 
 TEST_F(LinksTest, ReportsPeersThatNoConnectionReachesThoughSmallCallsDo) {

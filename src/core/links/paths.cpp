@@ -66,6 +66,8 @@ void Paths::check_all(Time now) {
   next_check_ = watched_.empty() ? kNever : now + peers_.paced(kCheckEvery);
 }
 
+bool Paths::has_few_stalled() const { return stalled_before_ <= kMostBlockedPeers; }
+
 bool Paths::is_silent(const Peer& peer, Time now) const {
   return peer.unanswered_since <= now - peers_.paced(kSilence);
 }
@@ -194,9 +196,9 @@ void Paths::on_answer(Peer& peer, const Ping& answer) {
     const bool overdue = now - channel.moved_at >= std::max(channel.patience, patience) + slack;
     if (overdue) channel.suspect = false;
     // Pings pass, yet a new connection has carried nothing either.
-    peer.seeks_relay |=
-        overdue && !stale && channel.patience > 0s && channel.out.acknowledged() < channel.framed &&
-        (peer.relay == kNoNode || peer.knock_at != kNever) && stalled_before_ <= kMostBlockedPeers;
+    peer.seeks_relay |= overdue && !stale && channel.patience > 0s &&
+                        channel.out.acknowledged() < channel.framed &&
+                        (peer.relay == kNoNode || peer.knock_at != kNever) && has_few_stalled();
     if (!was_down && now - channel.moved_at >= peers_.paced(kFirstPatience) + slack &&
         !channel.flight.empty()) {
       KS_PROBE("links: a peer gave up datagrams");

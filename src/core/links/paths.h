@@ -33,6 +33,8 @@ class Paths {
   void on_connection_lost(const Address& address, Lane lane);
   void note_sharing(NodeId hop, Lane lane);
   void reroute(Peer& peer, NodeId relay);
+  bool has_few_stalled() const;
+
   void reconnect(const Address& address, Lane lane);
 
   // One to try as a relay.

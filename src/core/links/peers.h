@@ -44,6 +44,8 @@ struct Channel {
   bool dirty = false;
   bool gathered = false;  // what is unsent has waited for more
   Time gather_until;
+  Time doubled_until;  // see Links::double_frames
+  Offset doubled = 0;
 
   Time report_time() const { return std::min(report_by, paused_at); }
 

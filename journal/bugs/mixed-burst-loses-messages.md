@@ -1,0 +1,22 @@
+# Claimed messages' answers were stuck behind a large offer
+
+A model tester found this, in what [an earlier fix](blocked-tcp-still-loses.md) had left. 0.6.0 loses these messages too.
+
+**How it showed.** A node's TCP was blocked. Seven small messages and one of 6,000 bytes were then sent to its sleepers. Five to seven small ones reached nobody.
+
+**Cause.** The small offers went by datagram, and their claims committed. The large offer entered the same stream before their answers, and needed TCP. The node was expelled 15 s later, with the texts.
+
+**Fix.** The stream of calls moves wherever datagrams do. If its frames have stood still for half a second while the peer answers pings, the same bytes also go in datagrams, 16 KB for each round trip. That goes on for 20 s, so later frames do not wait.
+
+**Tests.** `test_claimed_messages_arrive_though_a_large_offer_is_stuck_ahead_of_their_answers` in tests/clients/test_held_calls.py, which times out without the fix, and `LinksTest.CallsOfAnySizeNeedNoConnection`.
+
+Several tests had used a large message to need a connection. The unit tests now use pages, and the fault tests also drop full datagrams. `unreachable-receivers-take-nothing` now wants each message either returned or still queued.
+
+**Cost.** After such a stall, large messages to that peer may travel twice. A node with over eight stalled peers sends no copies, since it is probably just busy.
+
+**What is left.** A path that carries small datagrams, but neither full ones nor TCP, can still lose a claimed message. That is a part of `dead-receiver-takes-message`.
+
+| Another way | Why not |
+|---|---|
+| A lane for receipts | Some claims are answered only in the order of the shard's notices, and each message would cost a packet more. |
+| Datagrams only once a relay has failed too | That takes 8 s, and the expulsion may have been set going before. |
