@@ -768,3 +768,4 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [`O_NONBLOCK` on a forwarded pipe was the worker's alone](bugs/spread-pipe-flags-not-shared.md)
 - [A spread worker that wrote from a mapping of its input hung for ever](bugs/spread-mapped-input-deadlocks.md)
 - [A leader whose TCP was blocked could not fail a crashed node over](bugs/udp-only-leader-stays.md)
+- [Claimed messages' answers were stuck behind a large offer](bugs/mixed-burst-loses-messages.md)
