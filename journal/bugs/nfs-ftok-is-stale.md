@@ -8,6 +8,6 @@
 
 **Fix.** It first reads each folder on the path from the server, whereupon the client forgets names that have changed.
 
-**Test.** `test_a_name_that_its_server_has_given_to_another_file` in `clients.key_paths`. It uses a FUSE server that caches as NFS does. The fix has not run on real NFS, since the tester's case needs virtual machines.
+**Test.** `test_a_name_that_its_server_has_given_to_another_file` in `clients.key_paths`. It uses a FUSE server that caches as NFS does. The tester's case, with real NFS on an emulated Linux 6.12, exits 0.
 
 **Cost.** Two system calls for each name in the path. On NFS, one of them is a round trip to the server.

@@ -30,4 +30,4 @@ A worker's later `ulimit -f` had no effect; each write now carries its caller's 
 
 **Not taken.** FUSE passthrough would give true shared mappings, but needs Linux 6.9, and would mix two NFS clients' caches in one process.
 
-**Open.** A mount's source is evidence, and no proof, that two folders are one. The case on real NFS could not be run on the final code, since its emulator did not start; two FUSE clients of one store stand in for it.
+**Open.** A mount's source is evidence, and no proof, that two folders are one. The case on real NFS, `spread-nfs-loses-records`, exits 0 on an emulated Linux 6.12. Its workers stay on their node, and say why.

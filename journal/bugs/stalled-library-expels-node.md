@@ -8,6 +8,6 @@ A model tester found this in 0.6.0.
 
 **Fix.** All of those are bounded calls, and the guesses at which pages are present are deleted.
 
-**Test.** `test_the_agent_reads_no_page_of_a_program_on_its_loop` in tests/guards/test_slow_pages.py. The case with swap needs an emulated machine, and was not run again.
+**Test.** `test_the_agent_reads_no_page_of_a_program_on_its_loop` in tests/guards/test_slow_pages.py. The case with swap exits 0 on an emulated Linux 6.12.
 
 **Cost, and what is left.** Two context switches for each such page. That was not measured.

@@ -10,7 +10,7 @@ The rule now is that nobody sees a process end until its pages are saved, and th
 | Hold | Where the kernel waits | Needs | Holds others |
 |---|---|---|---|
 | the *exit word* | reading a word of the thread's robust list, on an unread FUSE page | the shim has armed a thread that still lives | no |
-| the *gate* | writing the process's accounting record to a FUSE file | nothing | every later exit on the node |
+| the *gate* | writing the process's accounting record to a locked page of a FUSE file | nothing | every later exit on the node |
 
 Both come before any file closes, so both are exact. A process waits at its word if it has one, and then passes the gate at once. A thread that [comes to the gate first](../bugs/exit-waits-for-file-server.md) waits there only until its siblings have had their chance.
 The word is also read at an `exec`'s point of no return, which holds that until its detaches are committed.
@@ -80,6 +80,6 @@ A child with a segment asks for a slot as it starts, to get its word. So does a 
 - **bare-exit-holds-others.** A process with no word waits at the gate. That is a static one that has made no call since its `exec`, any that has made none since a fork other than glibc's `fork`, one whose calling threads have all ended,
   and one that has just called `mlockall`, has its own seccomp filter, or has a robust list that is not glibc's.
   `mlockall` reads the word's page early. Failing that read should have left the page unread, since `mlockall` ignores errors. We built that, and `mlockall` never returned, probably because the kernel retries the fault. The agent now [drops the page](../bugs/bare-exit-holds-others.md) afterwards.
-- In the probes, Linux 6.12 and earlier dropped the record of a last thread that was killed just as it began to exit by itself. If no other thread has a word, that end is not held, and the agent hears of it from the pidfd.
+- On Linux 6.12, a process that is killed as it dumps core or exits passes its words, and [waits at the gate](../bugs/killed-dump-is-not-held.md).
 - An `exec` from a thread with no word is not held. The home's [recount](three-hops.md#mappings) covers it, but for `shm_lpid`.
 - Some [threads](../bugs/threaded-end-shows-early.md) and [children that share memory](../bugs/clone-vm-exit-unsaved.md) still show an end early.

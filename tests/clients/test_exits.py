@@ -11,7 +11,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from localcluster import BIN, LocalCluster, eventually
+from localcluster import BIN, LocalCluster, eventually, run_checked
 from support import program_of
 from test_ends import HOLD, VICTIM, WHY_IT_WAITS, Puppet, World, world  # noqa: F401 (a fixture)
 
@@ -63,6 +63,48 @@ def test_no_route_shows_an_end_during_a_cut(world, owes, habit, tmp_path):
         fcntl.lockf(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
     world.machines.drill("heal")
     assert (victim.result(), world.observer(look)) == ("ended", after)
+
+
+@pytest.mark.parametrize("habit", ["0", HABITS["has threads"]], ids=["alone", "has threads"])
+def test_a_process_that_is_killed_while_it_dumps_core_is_not_seen_to_end_before_its_undo(world, habit, tmp_path):
+    """Linux 6.12 leaves that SIGKILL pending through the exit. tests/release runs this there."""
+    if Path("/proc/sys/kernel/core_pattern").read_text()[0] in "|/@":
+        pytest.skip("this machine keeps cores in a place of its own")
+    id, victims = world.set(3), [world.spawn(VICTIM) for _ in range(3)]
+    for victim in victims:
+        (tmp_path / str(victim.pid)).mkdir()
+        victim(f"os.chdir('{tmp_path}/{victim.pid}'), prepare_core(128), semop({id}, {HOLD}), {habit}")
+    world.machines.drill("cut", VICTIM)
+    for victim in victims:
+        victim.signal(signal.SIGABRT)
+        eventually(lambda victim=victim: list(tmp_path.glob(f"{victim.pid}/core*")), pause=0.001)
+        victim.signal(signal.SIGKILL)
+    assert not any(victim.is_seen_to_end(0.7) for victim in victims)
+    world.machines.drill("heal")
+    assert [victim.result() for victim in victims] == ["ended"] * 3
+    assert world.observer(f"semctl({id}, GETVAL)") == 3
+
+
+def test_the_page_that_holds_exits_keeps_nobody_else_waiting(world):
+    """A compaction of the machine's memory waits for it as this reader does."""
+    descriptors = Path(f"/proc/{world.machines.status()['local'][VICTIM]['agent_pid']}/fd")
+    (gate,) = run_checked(["find", descriptors, "-ignore_readdir_race", "-lname", "/exits"], check=False).stdout.split()
+    last_byte = f"skip={os.stat(gate).st_size - 1}"
+    assert "error reading" in run_checked(["dd", f"if={gate}", "bs=1", last_byte], check=False, timeout=20).stderr
+
+
+def test_an_exit_that_others_wait_behind_outranks_every_ordinary_program(world):
+    """Else its turn at the gate would last until a busy core had time for it."""
+    first, second = world.victim, world.spawn(VICTIM)
+    assert first(f"semop({world.set(1)}, {HOLD}), libc.syscall({SYS_SET_ROBUST_LIST}, None, 24)") == (0, 0)
+    world.machines.drill("cut", VICTIM)
+    for leaver in first, second:
+        os.sched_setscheduler(leaver.host_pid, os.SCHED_IDLE, os.sched_param(0))
+        leaver.kill_unseen()
+        eventually(lambda: WHY_IT_WAITS in first.errors.read_text())
+    eventually(lambda: {os.sched_getscheduler(leaver.host_pid) for leaver in (first, second)} == {os.SCHED_RR})
+    world.machines.drill("heal")
+    assert (first.result(), second.result()) == ("ended", "ended")
 
 
 def test_held_exits_hold_no_other_and_say_why(world):

@@ -18,7 +18,6 @@ from test_leaving import agent_pid
 from weather import Weather
 
 VICTIMS_ADDRESS = f"127.1.0.{100 + VICTIM}"
-LINUX = tuple(int(part) for part in os.uname().release.split(".")[:2])
 
 
 @known("alarm-jump-loses-message", is_race=True)
@@ -78,22 +77,3 @@ def test_a_lock_does_not_pass_on_while_its_holders_write_is_on_the_way_to_a_file
             finally:
                 gate.unlink()
                 world.machines.drill("heal")
-
-
-@pytest.mark.skipif(LINUX >= (6, 15), reason="tests/release runs it on Linux 6.12")
-@known("old-kernel-end-unheld", is_race=True)
-def test_a_process_that_is_killed_while_it_dumps_core_is_not_seen_to_end_before_its_undo(tmp_path):
-    if Path("/proc/sys/kernel/core_pattern").read_text()[0] in "|/@":
-        pytest.skip("this machine keeps cores in a place of its own")
-    with stage(tmp_path) as world:
-        for attempt in range(3):
-            folder, victim = tmp_path / str(attempt), world.spawn(VICTIM)
-            folder.mkdir()
-            victim(f"os.chdir({str(folder)!r}), prepare_core(128), semop({world.set(1)}, {HOLD})")
-            world.machines.drill("cut", VICTIM)
-            victim.signal(signal.SIGABRT)
-            eventually(lambda: list(folder.glob("core*")), pause=0.001)
-            victim.signal(signal.SIGKILL)
-            assert not victim.is_seen_to_end(4)
-            world.machines.drill("heal")
-            victim.result()

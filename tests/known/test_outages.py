@@ -44,17 +44,3 @@ def test_a_cluster_that_was_stopped_one_by_one_starts_with_the_listed_machines_l
     for byte in everyone:
         agents.start(byte, COUNCIL, first_start=False)
     assert comes_true(lambda: agents.status(150).get("serving"), 25)
-
-
-@heavy
-@known("niced-exit-holds-others", is_race=True)
-def test_exits_at_a_low_priority_on_a_busy_core_hold_up_no_others():
-    busy, *idle = sorted(os.sched_getaffinity(0))
-    life = "fork or POSIX::_exit(0); wait"
-    spinner, niced = "1 while time < $^T + 20", f"while (time < $^T + 20) {{ {life} }}"
-    timed = f"while (($began = time) < $^T + 10) {{ {life}; print time - $began, ' '; sleep 0.002 }}"
-    perl = ["perl", "-MPOSIX", "-MTime::HiRes=time,sleep", "-e"]
-    with LocalCluster(3) as cluster:
-        cluster.start(0, ["taskset", "-c", busy, *perl, f"fork; fork; unless (fork) {{ fork; POSIX::nice(19); {niced} }} {spinner}"])
-        lives = cluster.run(0, ["taskset", "-c", ",".join(map(str, idle)), *perl, timed]).stdout
-    assert max(map(float, lives.split())) < 0.5

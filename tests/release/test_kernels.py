@@ -2,7 +2,6 @@
 
 import re
 
-import pytest
 from emulator import Kernel
 
 DEMO = "tools/demo --out /tmp/demo --nodes 3 --workers 3 --model-mb 16 --shots 12 --receivers 2"
@@ -17,6 +16,8 @@ HOLDS = {
     ],
     "test_exits.py": [
         "no_route_shows_an_end_during_a_cut",
+        "a_process_that_is_killed_while_it_dumps_core_is_not_seen_to_end_before_its_undo",
+        "the_page_that_holds_exits_keeps_nobody_else_waiting",
         "an_exec_is_not_seen_before_its_detach",
         "a_stopped_agent_does_not_keep_a_killed_program_for_good",
     ],
@@ -29,12 +30,6 @@ def test_6_12_runs_the_imaging_job_and_holds_calls_and_exits(tmp_path):
     status, output = Kernel("linux-image-6.12-amd64", tmp_path).run(script, timeout=1800)
     assert status == 0 and output.startswith("6.12.") and "The images are identical." in output
     assert re.search(r"= \d+ passed in ", output)
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: old-kernel-end-unheld")
-def test_6_12_holds_the_end_of_a_process_that_is_killed_while_it_dumps_core(tmp_path):
-    script = "python3 -B -m pytest --runxfail tests/known/test_lost_data.py -k dumps_core"
-    assert Kernel("linux-image-6.12-amd64", tmp_path).run(script, timeout=900)[0] == 0
 
 
 def test_6_1_is_refused_in_one_line(tmp_path):

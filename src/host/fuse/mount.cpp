@@ -25,6 +25,11 @@ constexpr uint64_t kFileSize = uint64_t{1} << 46;
 constexpr uint32_t kBlockSize = 4096;
 constexpr int kRequestsPerTurn = 256;
 
+bool drop(int device, uint64_t node, uint64_t offset) {
+  const fuse_notify_inval_inode_out page{.ino = node, .off = static_cast<int64_t>(offset), .len = kBlockSize};
+  return send(device, 0, -FUSE_NOTIFY_INVAL_INODE, std::as_bytes(std::span(&page, 1)));
+}
+
 }  // namespace
 
 File::File(Mount& mount, std::string name, uint32_t open_flags)
@@ -34,6 +39,8 @@ File::File(Mount& mount, std::string name, uint32_t open_flags)
 
 File::~File() { *std::ranges::find(mount_.files_, this) = nullptr; }
 
+uint64_t File::size() const { return kFileSize; }
+void File::on_getxattr(Request request) { mount_.fail(request.id, ENOSYS); }
 void File::on_ioctl(Request request, const fuse_ioctl_in&) { mount_.fail(request.id, ENOTTY); }
 void File::on_read(Request request, uint64_t, uint32_t) { mount_.fail(request.id, EINVAL); }
 void File::on_write(Request request, std::span<const std::byte>) { mount_.fail(request.id, EINVAL); }
@@ -86,14 +93,18 @@ os::Fd Mount::open(const std::string& name, int flags) {
 }
 
 bool Mount::drop_page(const File& file, uint64_t offset) {
-  const fuse_notify_inval_inode_out page{
-      .ino = kFirstFile + (std::ranges::find(files_, &file) - files_.begin()),
-      .off = static_cast<int64_t>(offset),
-      .len = kBlockSize};
-  const auto drop = [copy = std::make_shared<os::Fd>(fcntl(device(), F_DUPFD_CLOEXEC, 0)), page] {
-    return fuse::send(copy->get(), 0, -FUSE_NOTIFY_INVAL_INODE, std::as_bytes(std::span(&page, 1)));
-  };
-  return dropper_(drop).has_value();
+  const auto copy = std::make_shared<os::Fd>(fcntl(device(), F_DUPFD_CLOEXEC, 0));
+  return dropper_([copy, node = node_of(file), offset] { return drop(copy->get(), node, offset); })
+      .has_value();
+}
+
+void Mount::drop_idle_page(const File& file, uint64_t offset) { drop(device(), node_of(file), offset); }
+
+void Mount::extend(const File& file) {
+  constexpr std::array<std::byte, 1> kZero{};
+  const fuse_notify_store_out last{.nodeid = node_of(file), .offset = file.size() - 1, .size = 1};
+  fuse::send(device(), 0, -FUSE_NOTIFY_STORE, std::as_bytes(std::span(&last, 1)), kZero);
+  drop_idle_page(file, last.offset / kBlockSize * kBlockSize);
 }
 
 void Mount::take(const fuse_in_header& header, std::span<const std::byte> body) {
@@ -102,6 +113,8 @@ void Mount::take(const fuse_in_header& header, std::span<const std::byte> body) 
     case FUSE_INIT:
       return answer(request, fuse_init_out{.major = FUSE_KERNEL_VERSION,
                                            .minor = kMinorVersion,
+                                           .max_readahead = purpose_ == Purpose::Gate ? kBlockSize : 0,
+                                           .flags = purpose_ == Purpose::Gate ? FUSE_ASYNC_READ : 0U,
                                            .max_background = UINT16_MAX,
                                            .congestion_threshold = UINT16_MAX,
                                            .max_write = kBlockSize});
@@ -152,6 +165,8 @@ void Mount::take_for(File& file, const fuse_in_header& header, std::span<const s
     }
     case FUSE_WRITE:
       return file.on_write(request, body.subspan(sizeof(fuse_write_in)));
+    case FUSE_GETXATTR:
+      return file.on_getxattr(request);
     case FUSE_FLUSH:
       return file.on_flush(request);
     default:
@@ -163,11 +178,19 @@ File* Mount::file_at(uint64_t node) const {
   return node - kFirstFile < files_.size() ? files_[node - kFirstFile] : nullptr;
 }
 
+uint64_t Mount::node_of(const File& file) const {
+  return kFirstFile + (std::ranges::find(files_, &file) - files_.begin());
+}
+
 fuse_attr Mount::status_of(uint64_t node) const {
   const bool is_root = node == FUSE_ROOT_ID;
   if (purpose_ == Purpose::Listings)
     return {.ino = node, .mode = is_root ? S_IFDIR | 0555U : S_IFREG | 0444U, .nlink = 1};
-  return {.ino = node, .size = kFileSize, .mode = is_root ? S_IFDIR | 0500U : S_IFREG | 0600U, .nlink = 1};
+  const File* file = file_at(node);
+  return {.ino = node,
+          .size = file != nullptr ? file->size() : kFileSize,
+          .mode = is_root ? S_IFDIR | 0500U : S_IFREG | 0600U,
+          .nlink = 1};
 }
 
 // splice stops at the size that the kernel has cached, so a listing keeps the large one of its lookup. A
@@ -203,7 +226,7 @@ void Mount::look_up(RequestId request, std::string_view name) {
                        .entry_valid = kForEver,
                        .attr_valid = purpose_ == Purpose::Listings ? 0 : kForEver,
                        .attr = status_of(node)};
-  entry.attr.size = kFileSize;
+  entry.attr.size = (*found)->size();
   answer(request, entry);
 }
 

@@ -23,6 +23,7 @@ using Handle = uint64_t;     // of an open file; counted up
 
 enum class Purpose : uint8_t {
   Holding,   // only root can open its files, which are endless
+  Gate,      // the same, but read-ahead does not wait for its answer
   Listings,  // as in /proc, anyone can read its files, which show no size and refuse splice
 };
 
@@ -43,10 +44,12 @@ class File {
   File(const File&) = delete;
   virtual ~File();
 
+  virtual uint64_t size() const;
   virtual void on_ioctl(Request request, const fuse_ioctl_in& ioctl);
   virtual void on_read(Request request, uint64_t offset, uint32_t size);
   virtual void on_write(Request request, std::span<const std::byte> data);  // valid during this call
   virtual void on_flush(Request request);
+  virtual void on_getxattr(Request request);
   virtual void on_release(Handle) {}  // needs no answer
 
   // Something has woken the request's thread as a signal does. It comes at most once for a request, to every
@@ -96,6 +99,12 @@ class Mount {
   // answer yet, so another thread does it. False if that is taking long.
   bool drop_page(const File& file, uint64_t offset);
 
+  // The same by this thread, for a page that nobody is using.
+  void drop_idle_page(const File& file, uint64_t offset);
+
+  // Tells the kernel that File::size() has grown, into a page that nobody is using. That stays unread.
+  void extend(const File& file);
+
   void answer_ioctl(RequestId request, int32_t result, std::span<const std::byte> data = {});
   void answer_read(RequestId request, std::span<const std::byte> data) { send(request, 0, data); }
   void answer_write(RequestId request, uint32_t size);
@@ -108,6 +117,7 @@ class Mount {
   void take(const fuse_in_header& header, std::span<const std::byte> body);
   void take_for(File& file, const fuse_in_header& header, std::span<const std::byte> body);
   File* file_at(uint64_t node) const;
+  uint64_t node_of(const File& file) const;
   fuse_attr status_of(uint64_t node) const;
   void answer_status(const fuse_in_header& header, const fuse_getattr_in& query);
   void list(RequestId request, uint64_t first);

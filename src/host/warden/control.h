@@ -47,8 +47,9 @@ struct Control {
   int failed_errno = 0;
   std::atomic<bool> ready = false;
 
-  std::atomic<bool> ending = false;  // init is to kill the programs, or is doing so
-  std::atomic<bool> killed = false;  // it has done so
+  std::atomic<bool> ending = false;      // init is to kill the programs, or is doing so
+  std::atomic<bool> killed = false;      // it has done so
+  std::atomic<bool> needs_exit = false;  // the reaper is to send one to the gate
   std::atomic<Time> lease_end;
   std::atomic<Time> fence_at = kNever;     // when init will kill the programs
   std::atomic<uint32_t> runs = 0;          // how many `keyspan run` commands are inside

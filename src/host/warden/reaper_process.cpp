@@ -5,6 +5,7 @@
 #include <sys/eventfd.h>
 #include <sys/mount.h>
 #include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -102,6 +103,12 @@ bool has_programs(const Control& control) {
          std::ranges::any_of(control.groups, [](const GroupSlot& group) { return group.freeze_file >= 0; });
 }
 
+pid_t send_an_exit() {
+  const auto child = static_cast<pid_t>(syscall(SYS_fork));
+  if (child == 0) _exit(0);
+  return child;
+}
+
 // The /proc of the caller's pid namespace, mounted nowhere.
 int open_own_proc() {
   const os::Fd context(fsopen("proc", FSOPEN_CLOEXEC));
@@ -125,12 +132,15 @@ void run_reaper(Control& control) {
   if (control.node_proc < 0)
     give_up(control, "cannot mount the node's /proc (run as root, outside a container)");
   keep_only({control.gate_folder, control.pid_cursor, control.wake_agent});
-  if (!send_exits_to_gate(control)) give_up(control, "cannot turn on process accounting");
+  // Accounting starts paused, until an exit has had an answer about the free space. A killed one gets none.
+  if (!send_exits_to_gate(control) || waitpid(send_an_exit(), nullptr, 0) < 0 || !cursor.rewind())
+    give_up(control, "cannot turn on process accounting");
   control.ready = true;
   eventfd_write(control.wake_agent, 1);
 
   for (;;) {
     while (waitpid(-1, nullptr, WNOHANG | __WALL) > 0) continue;
+    if (control.needs_exit.exchange(false)) send_an_exit();
     cursor.pass(control.restored_pid);
     const timespec nap{.tv_nsec = cursor.tend().count()};
     ppoll(nullptr, 0, has_programs(control) ? &nap : nullptr, &others);

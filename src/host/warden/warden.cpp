@@ -109,13 +109,10 @@ class Guards {
   }
 
   void wait_until_ready() {
-    std::array<pollfd, 3> events{
-        {{wake_agent.get(), POLLIN}, {warden.get(), POLLIN}, {exit_gate->device(), POLLIN}}};
     while (!control_.ready) {
-      poll(events.data(), events.size(), -1);
-      exit_gate->serve();
+      exit_gate->serve_until(wake_agent.get(), warden.get());
       drain(wake_agent);
-      if (events[1].revents == 0) continue;
+      if (!os::has_ended(warden.get())) continue;
       if (control_.failed_step == nullptr) throw std::runtime_error("the warden was killed as it started");
       throw std::system_error(control_.failed_errno, std::generic_category(), control_.failed_step);
     }
@@ -192,8 +189,9 @@ class Warden::Impl {
   }
 
   void on_exit(pid_t pid, std::function<void()> let_go) {
+    if (!entry_) return let_go();
     if (pid != 1 && hooks_.hold_exit) return hooks_.hold_exit(pid, std::move(let_go));
-    if (pid == 1 && entry_) on_guard_lost();
+    if (pid == 1) on_guard_lost();
     let_go();
   }
 
