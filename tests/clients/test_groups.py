@@ -106,3 +106,12 @@ def test_such_a_leader_stops_for_input_in_the_background_and_its_shell_knows(clu
     converse("fg\n", r"STDIN.*\n")
     converse("first\n", "FIRST")
     converse("\x04", r"\$ $")
+
+
+def test_an_earlier_child_keeps_the_terminal_when_its_parent_leads_their_group(cluster):
+    script = """pipe(R, W); unless ($child = fork) { close W; <R>; print tcgetpgrp(0) == getpgrp ? 'kept' : 'lost'; exit }
+        setpgrp(0, 0) && setpgrp($child, getpgrp $child) && tcsetpgrp(0, $$) or die;
+        unless (fork) { setpgrp(0, getppid) or die; exit }
+        close W; waitpid(-$$, 0) > 0 or die for 1, 2"""
+    job = ["bash", "-mc", '"$@"; true', "bash", *cluster.command(0, ["perl", "-MPOSIX", "-e", script])]
+    assert run_checked(["python3", "-c", "import pty, sys; pty.spawn(sys.argv[1:])", *job], input="").stdout == "kept"

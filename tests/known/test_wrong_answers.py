@@ -3,7 +3,6 @@
 import contextlib
 import signal
 import subprocess
-import sys
 import time
 
 from localcluster import BIN, BareKernel, LocalCluster, eventually, run_checked
@@ -13,8 +12,6 @@ from test_ends import VICTIM
 from test_keys import Machines
 from test_known_issues import known
 from test_named_semaphores import PER_MACHINE
-
-TEN_DAYS = "864000"
 
 
 @known("sleepers-swap-at-move", is_race=True)
@@ -91,77 +88,12 @@ def test_a_brief_stop_just_after_a_thaw_interrupts_a_semop(tmp_path):
         assert answers(sleeper, 3) and sleeper.result() == "EINTR"
 
 
-@known("early-child-loses-terminal", is_race=True)
-def test_a_child_keeps_the_terminal_when_its_parent_leads_their_group():
-    script = """pipe(R, W); unless (fork) { close W; <R>; print tcgetpgrp(0) == getpgrp ? 'kept' : 'lost'; exit }
-        setpgrp; sleep 1; close W; wait"""
-    with LocalCluster(1) as cluster:
-        job = ["bash", "-mc", '"$@"; true', "bash", *cluster.command(0, ["perl", "-MPOSIX", "-e", script])]
-        on_terminal = [*PYTHON, "import pty, sys; pty.spawn(sys.argv[1:])", *job]
-        assert run_checked(on_terminal, stdin=subprocess.DEVNULL).stdout == "kept"
-
-
 @known("maps-inode-not-id")
 def test_the_inode_in_maps_is_the_segments_id():
     script = "shmat($id = shmget(0, 4096, 0600), undef, 0) or die; open F, '/proc/self/maps'; print 0 + $id, ' ', grep /SYSV/, <F>"
     with LocalCluster(1) as cluster:
         id, *mapping = cluster.run(0, [*PERL, script]).stdout.split()
     assert mapping[4] == id
-
-
-@known("remote-start-time")
-def test_a_new_process_looks_new_from_a_machine_that_booted_earlier(agents, folder):
-    for byte, boot in (150, []), (151, ["unshare", "--time", "--boottime", TEN_DAYS]), (152, []):
-        agents.start(byte, "127.1.0.150,127.1.0.151,127.1.0.152", boot=boot)
-    agents.await_service(150, 151)
-    newer, older = ([BIN / "keyspan", "run", "--run-dir", folder / f"{byte}/run", "--"] for byte in (150, 151))
-    with subprocess.Popen([*newer, "sh", "-c", "echo $$; read end"], **PIPES) as process:
-        ask = ["nsenter", "--time", "--target", agents.running[151].pid, *older, "ps", "-o", "etimes=", "-p", read_line(process.stdout)]
-        assert int(eventually(lambda: run_checked(ask, check=False).stdout)) < 3600
-
-
-@known("spread-clock-jumps")
-def test_the_monotonic_clock_does_not_jump_at_a_spread_exec(tmp_path):
-    (tmp_path / "worker").symlink_to(sys.executable)
-    master = "import subprocess, time; subprocess.run(['./worker', '-c', f'import time; print(time.monotonic() - {time.monotonic()})'])"
-    with LocalCluster(4) as cluster:
-        run_checked(["unshare", "--time", "--fork", "--monotonic", TEN_DAYS, BIN / "keyspan", "drill", "--dir", cluster.directory, "restart", 3])
-
-        def jump():
-            done = cluster.keyspan("run", "--node", 0, "--spread", "worker", "--nodes", "node3", "--", *PYTHON, master, cwd=tmp_path, stdin=subprocess.DEVNULL, check=False)
-            return not done.stderr and done.stdout  # a worker that stays says so
-
-        assert abs(float(eventually(jump))) < 3600
-
-
-@known("death-signal-differs", is_race=True)
-def test_a_spread_workers_death_signal_spares_its_child(tmp_path):
-    (tmp_path / "worker").symlink_to(sys.executable)
-    worker = """
-import ctypes, os, signal, sys, time
-if os.fork() == 0:
-    time.sleep(2)
-    sys.exit("the child lives")
-ctypes.CDLL(None).prctl(1, signal.SIGKILL)  # PR_SET_PDEATHSIG
-print(flush=True)
-time.sleep(30)
-"""
-    master = f"import subprocess; subprocess.Popen(['./worker', '-c', {worker!r}], stdout=subprocess.PIPE).stdout.readline()"
-    job = ["sh", "-c", '"$@" 2>&1 | cat', "sh", *PYTHON, master]
-    with LocalCluster(2) as cluster:
-        done = cluster.keyspan("run", "--node", 0, "--spread", "worker", "--nodes", "node1", "--", *job, cwd=tmp_path, stdin=subprocess.DEVNULL)
-    assert done.stdout == "the child lives\n"
-
-
-@known("spread-balanced-undo-stays")
-def test_a_worker_that_has_given_its_lock_back_is_spread():
-    master = """$set = semget(0, 1, 0600);
-        unless (fork) { semop($set, pack 's3', 0, $_, 0x1000) or die for 1, -1; exec 'cat', '/dev/shm/name' } wait"""
-    with LocalCluster(3) as cluster:
-        for node in 0, 1:
-            cluster.run(node, ["sh", "-c", f"printf node{node} >/dev/shm/name"])
-        done = cluster.keyspan("run", "--node", 0, "--spread", "cat", "--nodes", "node1", "--", "perl", "-e", master, stdin=subprocess.DEVNULL)
-    assert done.stdout == "node1"
 
 
 @known("outside-process-splits")
@@ -186,3 +118,26 @@ def test_a_named_semaphore_of_a_program_with_no_segment_is_created_once():
     with LocalCluster(2) as cluster:
         outcomes = [cluster.run(node, [PER_MACHINE, "open:/lock:cx:0600:1"]).stdout.strip() for node in (0, 1)]
     assert outcomes == ["0", "EEXIST"]
+
+
+@known("remote-start-time")
+def test_a_process_can_be_older_than_the_machine_that_looks_at_it():
+    with LocalCluster(4) as cluster, cluster.start(0, ["sh", "-c", "echo $$; read end"], **PIPES) as process:
+        pid = read_line(process.stdout)
+        time.sleep(2)
+        booted = ["unshare", "--time", "--fork", f"--boottime=-{int(time.clock_gettime(time.CLOCK_BOOTTIME))}"]
+        run_checked([*booted, BIN / "keyspan", "drill", "--dir", cluster.directory, "restart", 3])
+        ask = ["ps", "-o", "etimes=", "-p", pid]
+        there = ["nsenter", "--time", "--target", (cluster.directory / "node3/agent.pid").read_text().split()[0], *cluster.command(3, ask)]
+        eventually(lambda: run_checked(there, check=False).stdout)
+        age = int(cluster.run(0, ask).stdout)
+        assert int(run_checked(there).stdout) >= age
+
+
+@known("early-child-loses-terminal")
+def test_a_later_child_keeps_the_terminal_when_its_parent_leads_a_pipeline():
+    script = "setpgrp; fork or print tcgetpgrp(0) == getpgrp ? 'kept' : 'lost'; wait"
+    with LocalCluster(1) as cluster:
+        job = ["bash", "-mc", '"$@" | cat; true', "bash", *cluster.command(0, ["perl", "-MPOSIX", "-e", script])]
+        on_terminal = [*PYTHON, "import pty, sys; pty.spawn(sys.argv[1:])", *job]
+        assert run_checked(on_terminal, stdin=subprocess.DEVNULL).stdout == "kept"

@@ -250,3 +250,10 @@ def test_a_loose_file_for_reading_and_writing_keeps_its_offset(cluster, folder):
         os.write(22, b"!")
         say(open("data").read())
     """, "--loose-files")
+
+
+def test_ftok_gives_a_forwarded_file_its_real_key(cluster, folder):
+    agree(cluster, folder, """
+        open("data", "w").close()
+        wait(start(f"say(libc.ftok(b'/dev/stdin', 200) == {libc.ftok(b'data', 200)})", lambda: os.dup2(os.open("data", 0), 0)))
+    """)

@@ -217,6 +217,9 @@ HABITS = {
         os.close(into)
         say(read_all(out)); os.kill(pid, SIGTERM); say(wait(pid))
     """,
+    "ps_lists_the_worker_once": """
+        wait(start("os.system(f'ps -o pid= -p {os.getpid()} | wc -l')"))
+    """,
     "offsets_and_append_mode": """
         with open("data", "w") as file: file.write("0123456789")
         def prepare():

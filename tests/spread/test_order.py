@@ -101,6 +101,46 @@ JOBS = {
             os._exit(0)
         os.close(into); read_all(out)
     """,
+    "a_fatal_death_signal_ends_a_stopped_worker_too_and_spares_its_child": """
+        os.setsid() if not os.fork() else os._exit(os.wait()[1])
+        for stops in (False, True):
+            out, into = pipe()
+            if not os.fork():
+                pid = start_ready('''
+        out, into = pipe()
+        if not os.fork(): os.close(into); os.read(out, 1); time.sleep(.2); os._exit(say("the child lives") or 0)
+        ready(); pause()''', lambda: libc.prctl(1, SIGKILL))
+                stops and (os.kill(pid, SIGSTOP), wait(pid, os.WUNTRACED)); os._exit(0)
+            os.close(into); read_all(out)
+    """,
+    "a_change_of_user_clears_only_an_earlier_death_signal": """
+        for steps in ("os.setuid(1); ask(); libc.kill(os.getppid(), 0)", "ask(); os.setuid(1)", "ask(); os.seteuid(1); os.seteuid(0)", "ask(); os.setuid(0)"):
+            (out, into), (news, report) = pipe(), pipe()
+            if not (parent := os.fork()):
+                pthread_sigmask(SIG_BLOCK, [SIGUSR1])
+                start(f'''
+        def ask(): libc.prctl(1, SIGUSR1)
+        {steps}; os.close({into}); os.write({report}, b"."); read_all({out})
+        say(sigpending(), libc.prctl(2, ctypes.byref(number := ctypes.c_int())), number)''')
+                os.read(news, 1); os._exit(0)
+            os.close(report); wait(parent); os.close(into); read_all(news)
+    """,
+    "a_worker_that_leaves_its_group_gets_only_the_new_ones_signals": """
+        for leave in ("setsid", "setpgrp"):
+            if not (leader := os.fork()): pause()
+            os.setpgid(leader, 0)
+            pid = start_ready(f'''
+        os.{leave}(); pthread_sigmask(SIG_BLOCK, [SIGUSR1, SIGUSR2])
+        if child := os.fork(): os.kill(0, SIGUSR2); ready()
+        say(sigwait([SIGUSR1]), sigwait([SIGUSR2])); child and os.wait()''', lambda: os.setpgid(0, leader))
+            say(os.getpgid(pid) == pid, os.getsid(pid) == pid); os.killpg(leader, SIGKILL); wait(leader)
+            libc.killpg(pid, SIGUSR1); say(wait(pid))
+    """,
+    "an_orphaned_group_is_not_left_stopped": """
+        pid = start_ready("ready(); sigwait([SIGRTMIN])", lambda: (os.setsid(), signal(SIGTSTP, SIG_DFL)))
+        os.kill(pid, SIGTSTP); os.kill(pid, SIGRTMIN)
+        signal(SIGALRM, lambda *_: os.kill(pid, SIGKILL)); alarm(20); say(wait(pid))
+    """,
 }
 
 
@@ -128,4 +168,17 @@ def test_a_workers_worker_signals_it_between_writes(delayed, folder):
         os._exit(0)'''
         pid = start(f"say(wait(start_ready({inner!r})))")
         os.close(into); read_all(out); wait(pid)
+    """, "--per-node", 1)
+
+
+def test_no_input_passes_a_signal_behind_those_of_a_workers_worker(delayed, folder):
+    agree(delayed, folder, """
+        (out, into), (results, report) = pipe(), pipe(); pthread_sigmask(SIG_BLOCK, [SIGUSR1, SIGUSR2])
+        inner = "ready()\\nwhile True: os.kill(os.getppid(), SIGUSR2)"
+        pid = start_ready(f'''
+        child = start_ready({inner!r}); ready()
+        for _ in range(60): os.read({out}, 1); had_it = SIGUSR1 in sigpending(); sigwait([SIGUSR1]); os.write({report}, b"%d" % had_it)
+        os.kill(child, SIGKILL); wait(child)''')
+        handle = os.pidfd_open(pid)
+        say({pidfd_send_signal(handle, SIGUSR1) or os.write(into, b".") and os.read(results, 1) for _ in range(60)}, wait(pid))
     """, "--per-node", 1)

@@ -296,3 +296,26 @@ def test_only_the_worker_loads_its_preloads(cluster, folder):
         os.environ["LD_PRELOAD"] = "./greet.so"
         wait(start("say(os.environ['LD_PRELOAD'].split(':')[0])"))
     """)
+
+
+@pytest.mark.parametrize("between, place", [("0", "away"), ("libc.semctl(lock, 0, 16, 1)", "home")], ids=["balanced", "cleared"])
+def test_a_worker_that_has_used_undo_stays_only_if_an_adjustment_is_left(cluster, folder, between, place):
+    done = cluster.job(master(f"""
+        lock = libc.semget(0, 1, 0o600)
+        wait(start("", lambda: (semop(lock, 1, 0x1000), {between}, semop(lock, -1, 0x1000))))
+    """))
+    assert (places(folder), "SEM_UNDO" in done.stderr) == ([place], place == "home")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: spread-runs-replaced-program")
+def test_a_worker_that_stays_runs_its_own_file_while_another_keeps_taking_its_path(cluster, folder):
+    done = cluster.job(master("""
+        os.system("mkdir bin; cp /bin/true bin/worker; cp /bin/false bin/other"); statuses = set()
+        for _ in range(20):
+            pid = os.posix_spawn("bin/worker", ["worker"], os.environ)
+            while not (end := os.waitpid(pid, os.WNOHANG))[0]:
+                for _ in range(20): libc.renameat2(-100, b"bin/worker", -100, b"bin/other", 2)
+            statuses.add(end[1])
+        say(statuses)
+    """), nodes="node0")
+    assert done.stdout == "{0}\n"

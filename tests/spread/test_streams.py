@@ -349,6 +349,13 @@ def test_a_groups_signal_names_its_sender(cluster, folder):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: spread-signal-has-no-sender")
+def test_a_sigcont_from_a_workers_worker_names_it(cluster, folder):
+    agree(cluster, folder, """
+        inner = "os.kill(os.getppid(), SIGCONT)"
+        wait(start(f"pthread_sigmask(SIG_BLOCK, [SIGCONT]); pid = start({inner!r}); say(sigwaitinfo([SIGCONT]).si_pid == pid); wait(pid)"))
+    """, "--per-node", 1)
+
+
 def test_a_signal_for_its_own_group_names_the_worker(cluster, folder):
     agree(cluster, folder, """
         wait(start_ready("ready(); os.kill(0, SIGRTMIN); say(sigwaitinfo([SIGRTMIN]).si_pid == os.getpid())", os.setpgrp))
@@ -356,8 +363,8 @@ def test_a_signal_for_its_own_group_names_the_worker(cluster, folder):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: spread-stand-in-shows")
-def test_a_workers_new_group_is_seen(cluster, folder):
+def test_a_workers_new_group_is_seen_though_a_child_stays_in_the_old(cluster, folder):
     agree(cluster, folder, """
-        pid = start_ready("os.setpgrp(); ready(); pause()")
+        pid = start_ready("child = os.popen('cat', 'w'); os.setpgrp(); ready(); pause()")
         say(os.getpgid(pid) == pid); os.kill(pid, SIGKILL); wait(pid)
     """)

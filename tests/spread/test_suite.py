@@ -159,12 +159,12 @@ def test_a_freeze_only_delays_workers_that_wait_for_their_files(folder):
 
 
 def test_a_crashed_nodes_worker_is_gone_only_after_its_undo(folder):
-    """Its runner is stopped for a while, so that the worker outlives the expulsion."""
+    """Its runner is stopped for a while, so that the worker outlives the expulsion. No other pid waits for that."""
     with SpreadCluster(nodes=4) as cluster:
         job = cluster.start_job(master("""
-            say(start_ready("semop(libc.semget(5, 1, 0o1600), 1, 0x1000); ready(); pause()")); pause()
+            say(start_ready("semop(libc.semget(5, 1, 0o1600), 1, 0x1000); ready(); pause()"), os.getpid()); pause()
         """), "--nodes", "node3")
-        pid = int(job.stdout.readline())
+        pid, unspread = map(int, job.stdout.readline().split())
         watcher = cluster.start(1, master(f"""
             os.kill({pid}, 0); say("alive")
             while libc.kill({pid}, 0) == 0: time.sleep(.01)
@@ -177,6 +177,7 @@ def test_a_crashed_nodes_worker_is_gone_only_after_its_undo(folder):
         try:
             cluster.drill("crash", 0)
             eventually(lambda: not state_of(cluster, "node0", 1)["incarnation"])
+            assert cluster.run(1, master(f"say(libc.kill({unspread}, 0))"), timeout=30).stdout == "-1\n"
             time.sleep(1)
         finally:
             os.kill(runner, signal.SIGCONT)

@@ -135,6 +135,14 @@ struct EndUndo {
   KS_FIELDS(call, list, pid, deferred, is_seen)
 };
 
+// Answered with Done, whose value is 1 if the list has an adjustment in this shard.
+struct FindAdjustments {
+  CallId call = 0;
+  UndoList list = 0;
+
+  KS_FIELDS(call, list)
+};
+
 // To the quota server. The first tally is that of the new object's home; after a recount the others follow.
 struct Admit {
   CallId call = 0;
@@ -238,7 +246,7 @@ struct Ping {
 using Command =
     std::variant<Invoke, Update, EndUndo, Admit, Survey, Inspect, AttachNews, Freed, Recounted, Ping, Swept,
                  AskRemoved, Reminder, Configure, Configured, Borrow, Lend, Delivered, Copy, ReadCopy, Adopt,
-                 BorrowKeys, ReturnKeys, ExpireLoans, ListSlots>;
+                 BorrowKeys, ReturnKeys, ExpireLoans, ListSlots, FindAdjustments>;
 
 // ---- Notices ----
 

@@ -31,6 +31,9 @@ inline constexpr uint64_t kFirstForwardedInode = 0x6b73'7000;
 inline constexpr uint64_t kMostFiles = 64;  // open in one worker as it starts
 inline constexpr char kIdentityAttribute[] = "user.keyspan.identity";
 
+// And this one what ftok gives for it without a project, or -errno, in 64 bits.
+inline constexpr char kKeyAttribute[] = "user.keyspan.key";
+
 struct FileIdentity {
   uint64_t device = 0;
   uint64_t inode = 0;

@@ -30,13 +30,41 @@ std::vector<std::string> fields_of(const std::string& stat) {
   return absl::StrSplit(stat.substr(stat.rfind(')')), absl::ByAnyChar(" \n"), absl::SkipEmpty());
 }
 
+std::string with_fields(const std::string& stat, const std::vector<std::string>& fields) {
+  return stat.substr(0, stat.rfind(')')) + absl::StrJoin(fields, " ") + '\n';
+}
+
+// A pause between two readings could only make it later.
+int64_t time_of_boot() {
+  const auto read = [](clockid_t clock) {
+    timespec now{};
+    clock_gettime(clock, &now);
+    return now.tv_sec * std::nano::den + now.tv_nsec;
+  };
+  const auto estimate = [&] {
+    const int64_t uptime = read(CLOCK_BOOTTIME);
+    return read(CLOCK_REALTIME) - uptime;
+  };
+  return std::min({estimate(), estimate(), estimate()});
+}
+
+// Readers count a birth from their own machine's boot. The field has no sign.
+std::string with_own_birth(const std::string& stat, int64_t booted) {
+  std::vector<std::string> fields = fields_of(stat);
+  std::string& birth = fields.at(kFieldOfBirth - kFieldOfName);
+  const int64_t tick = std::nano::den / sysconf(_SC_CLK_TCK);
+  const int64_t since_boot = std::stoll(birth) * tick + booted - time_of_boot();
+  birth = std::to_string(std::max<int64_t>(since_boot + tick / 2, 0) / tick);
+  return with_fields(stat, fields);
+}
+
 // Linux shows these fields of `stat` only to those who may trace the process.
 std::string without_addresses(const std::string& stat) {
   std::vector<std::string> fields = fields_of(stat);
   for (const size_t field : {26, 27, 28, 29, 30, 45, 46, 47, 48, 49, 50, 51, 52}) {
     if (field - kFieldOfName < fields.size()) fields[field - kFieldOfName] = "0";
   }
-  return stat.substr(0, stat.rfind(')')) + absl::StrJoin(fields, " ") + '\n';
+  return with_fields(stat, fields);
 }
 
 ProcessSnapshot read_snapshot(int process) {
@@ -44,7 +72,7 @@ ProcessSnapshot read_snapshot(int process) {
   struct stat link{};
   os::must(fstat(process, &folder), kFailure);
   os::must(fstatat(process, kMirroredLinks[0], &link, AT_SYMLINK_NOFOLLOW), kFailure);
-  ProcessSnapshot snapshot{.uid = folder.st_uid, .gid = folder.st_gid, .links_uid = link.st_uid};
+  ProcessSnapshot snapshot{.uid = folder.st_uid, .gid = folder.st_gid, .links_uid = link.st_uid, .booted = time_of_boot()};
   for (const char* name : kMirroredLinks) {
     std::string& target = snapshot.links.emplace_back(PATH_MAX, '\0');
     target.resize(std::max<ssize_t>(readlinkat(process, name, target.data(), target.size()), 0));
@@ -83,7 +111,7 @@ void write_snapshot(const fs::path& folder, const fs::path& draft, const Process
   make_folder(folder / warden::kOwnersFolder, snapshot.links_uid, 0, 0500);
   fs::remove(draft);
   for (size_t i = 0; i < std::size(kMirroredFiles); ++i) {
-    const std::string& text = snapshot.files[i];
+    const std::string text = kMirroredFiles[i] == std::string_view("stat") ? with_own_birth(snapshot.files[i], snapshot.booted) : snapshot.files[i];
     const os::Fd file(os::must(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0), kFailure));
     if (os::must(write(file.get(), text.data(), text.size()), kFailure) != std::ssize(text))
       throw std::system_error(ENOSPC, std::generic_category());

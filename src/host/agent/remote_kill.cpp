@@ -36,13 +36,13 @@ void RemoteKill::send(const programs::Signal& signal, std::function<void(int)> d
   if (unanswered_.size() >= kMaxUnanswered) return done(EAGAIN);
   if (ask_owner(signal, done)) return;
   node_.council().when_map_is_current([this, signal, done = std::move(done)] {
-    if (!server_ || !ask_owner(signal, done)) say_gone(done);
+    if (!server_ || !ask_owner(signal, done)) say_gone(signal.target, done);
   });
 }
 
-void RemoteKill::say_gone(std::function<void(int)> done) {
+void RemoteKill::say_gone(int32_t target, std::function<void(int)> done) {
   done(programs::kSignalMissed);  // the sender may be one of the orphans, so its end must not wait for this
-  orphans_.when_gone([done = std::move(done)] { done(ESRCH); });
+  orphans_.when_gone(target, [done = std::move(done)] { done(ESRCH); });
 }
 
 bool RemoteKill::ask_owner(const programs::Signal& signal, const std::function<void(int)>& done) {
@@ -65,7 +65,7 @@ void RemoteKill::on_peer_message(NodeId from, const Bytes& peer_message) {
     if (!entry) return;
     auto& [target, pid, done] = entry.mapped();
     if (answer->is_unserved)
-      return node_.council().when_map_is_current(std::bind_front(&RemoteKill::say_gone, this, done));
+      return node_.council().when_map_is_current(std::bind_front(&RemoteKill::say_gone, this, pid, done));
     return answer->process ? mirror_.show(pid, *answer->process, std::move(done)) : done(answer->error);
   }
   const auto& question = std::get<Question>(*decoded);
@@ -132,7 +132,10 @@ void RemoteKill::on_map_changed() {
   for (const auto& [number, signal] : unanswered_) {
     if (map.standing(signal.target) == Standing::Expelled) ended.push_back(number);
   }
-  for (const uint64_t number : ended) say_gone(unanswered_.extract(number).mapped().done);
+  for (const uint64_t number : ended) {
+    const Unanswered signal = std::move(unanswered_.extract(number).mapped());
+    say_gone(signal.pid, signal.done);
+  }
 }
 
 }  // namespace keyspan::agent

@@ -43,7 +43,7 @@ class RemoteKill {
   };
 
   bool ask_owner(const programs::Signal& signal, const std::function<void(int)>& done);
-  void say_gone(std::function<void(int)> done);  // of a process whose node has gone
+  void say_gone(int32_t target, std::function<void(int)> done);  // of a process whose node has gone
   Incarnation own_incarnation() const;
   bool serves(Incarnation incarnation) const;
   void deliver(const Origin& sender, Incarnation receiver, const programs::Signal& signal,

@@ -147,6 +147,12 @@ void Lives::hold_departure(int32_t pid, proc::Departure departure, size_t thread
   holds_.when_free(pid, std::move(let_go));
 }
 
+void Lives::find_adjustments(int32_t pid, std::function<void(bool)> done) {
+  const Process* process = find_by_pid(pid);
+  if (process == nullptr || undo_users_[process->undo] > 1) return done(process != nullptr);
+  caller_.find_adjustments(process->undo, std::move(done));
+}
+
 bool Lives::may_have_adjustments(int32_t pid) {
   const Process* process = find_by_pid(pid);
   return process != nullptr && caller_.may_have_adjustments(process->undo);

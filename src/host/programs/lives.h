@@ -75,6 +75,7 @@ class Lives {
   // memory.
   void hold_departure(int32_t pid, proc::Departure departure, size_t threads, std::function<void()> let_go);
   bool may_have_adjustments(int32_t pid);
+  void find_adjustments(int32_t pid, std::function<void(bool has_some)> done);
   bool holds_any() const { return !holds_.empty(); }
 
   // Exits come to hold_exit() one at a time. When one has waited a moment, this starts those behind it.

@@ -276,6 +276,10 @@ void Server::settle_signal(int32_t target, int32_t number, std::function<void()>
   parts_->dispatcher.settle_signalled(target, nullptr, answer);
 }
 
+void Server::find_adjustments(int32_t pid, std::function<void(bool)> done) {
+  parts_->lives.find_adjustments(pid, std::move(done));
+}
+
 std::shared_ptr<void> Server::allow_pid(int32_t pid) { return parts_->lives.allow_pid(pid); }
 
 void Server::observe_waits(WaitObserver* observer) { parts_->dispatcher.observe_waits(observer); }

@@ -10,6 +10,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <variant>
 #include <vector>
@@ -29,6 +30,11 @@ inline constexpr int kReadOutput = 4;
 
 // The value of a SIGCONT by which the agent wakes a stand-in whose worker runs again.
 inline constexpr int kOwnContinue = 0x6b73'636f;
+
+// A stand-in gets the first of these in place of its worker's death signal, or the second in place of SIGKILL.
+// Programs do not send them, since libc keeps them for itself.
+inline constexpr int kParentEnded = 32;
+inline constexpr int kParentEndedFatally = 33;
 
 // Equal on two nodes only for one and the same file.
 struct FileId {
@@ -101,6 +107,17 @@ struct Rights {
             space_id, network_of, io_priority, processors, is_bound, cgroups, proc_options)
 };
 
+// What a process's clocks showed, in nanoseconds and in this order.
+struct Clocks {
+  std::string boot;     // its machine's id
+  std::string offsets;  // of its time namespace
+  int64_t of_day = 0;
+  int64_t monotonic = 0;
+  int64_t since_boot = 0;
+
+  KS_FIELDS(boot, offsets, of_day, monotonic, since_boot)
+};
+
 // The stand-in's first message, and the runner's.
 struct Launch {
   std::string plan;
@@ -123,9 +140,10 @@ struct Launch {
   int32_t session = 0;
   int32_t witness = 0;
   bool has_strict_saves = false;  // even if its environment has lost that choice
+  Clocks clocks;
 
   KS_FIELDS(plan, obstacle, rights, program, program_id, is_script, arguments, environment, folder, folder_id,
-            files, umask, persona, blocked, ignored, parent, group, session, witness, has_strict_saves)
+            files, umask, persona, blocked, ignored, parent, group, session, witness, has_strict_saves, clocks)
 };
 
 // From the runner to its own agent, before the worker runs.
@@ -196,6 +214,7 @@ struct FileCall {
     Write,
     Seek,
     Status,
+    Key,
     Truncate,
     Allocate,
     Reserve,
@@ -249,6 +268,21 @@ struct DeathSignalCall {
   KS_FIELDS(number, sets, signal)
 };
 
+// The worker's setsid, or its setpgid for a group of its own, for the stand-in to make too.
+struct LeadCall {
+  uint64_t number = 0;
+  bool is_session = false;
+
+  KS_FIELDS(number, is_session)
+};
+
+// From the stand-in to its agent, after such a call.
+struct Regrouped {
+  int32_t witness = 0;
+
+  KS_FIELDS(witness)
+};
+
 struct FileAnswer {
   uint64_t number = 0;
   int64_t result = 0;  // or -errno
@@ -267,8 +301,9 @@ struct Signal {
   uint64_t value = 0;
   bool for_new_group = false;  // which the worker has made since it started
   bool is_last = false;        // it has killed the stand-in
+  bool is_death_signal = false;
 
-  KS_FIELDS(number, for_group, sender, queued, value, for_new_group, is_last)
+  KS_FIELDS(number, for_group, sender, queued, value, for_new_group, is_last, is_death_signal)
 };
 
 // The worker signals a process of the origin, where only the stand-in has its pid. It is answered with Done.
@@ -333,9 +368,16 @@ struct Heir {
 };
 
 // Between agents: a stand-in on the host is to send the Signal that is under way. That may be the worker's
-// own child, which first needs the answer to a call on a forwarded file. So no news may wait for this signal.
+// own child, which first needs the answer to a call on a forwarded file. So nothing may wait for this signal but its sender.
 struct Detoured {
   KS_NO_FIELDS
+};
+
+// Between agents, in place of that signal's Done.
+struct DetourEnded {
+  std::optional<Signal> unsent;
+
+  KS_FIELDS(unsent)
 };
 
 // Between agents: the host has taken so many of the origin's bytes.
@@ -352,6 +394,6 @@ struct Abandoned {
 
 using Message = std::variant<Launch, Started, Refused, Data, Flow, Signal, Kill, Done, Flush, Adopted,
                              Stopped, Ended, Taken, Abandoned, Sync, Entered, FileCall, FileAnswer, LockCall,
-                             PipeCall, DeathSignalCall, Heir, Detoured>;
+                             PipeCall, DeathSignalCall, Heir, Detoured, DetourEnded, LeadCall, Regrouped>;
 
 }  // namespace keyspan::spread

@@ -25,7 +25,7 @@ constexpr uint8_t kSource = Guest::kRegular | Guest::kInput;
 constexpr uint8_t kSink = Guest::kRegular | Guest::kOutput;
 constexpr uint8_t kExact = kSource | kSink;
 
-enum class Family : uint8_t { Other, Poll, Splice };
+enum class Family : uint8_t { Other, Poll, Splice, Process };
 
 struct Hold {
   Route route;
@@ -64,8 +64,16 @@ constexpr Hold kHolds[] = {
     {{SYS_copy_file_range}, Guest::kRegular, Family::Splice},
     {{SYS_vmsplice}, kExactPipe},
     {{SYS_io_submit}, kExact},
-    {{SYS_prctl, {{0, ~0U, PR_SET_PDEATHSIG}}}, Guest::kParent},
-    {{SYS_prctl, {{0, ~0U, PR_GET_PDEATHSIG}}}, Guest::kParent},
+    {{SYS_prctl, {{0, ~0U, PR_SET_PDEATHSIG}}}, Guest::kParent, Family::Process},
+    {{SYS_prctl, {{0, ~0U, PR_GET_PDEATHSIG}}}, Guest::kParent, Family::Process},
+    {{SYS_setuid}, kExact, Family::Process},
+    {{SYS_setgid}, kExact, Family::Process},
+    {{SYS_setreuid}, kExact, Family::Process},
+    {{SYS_setregid}, kExact, Family::Process},
+    {{SYS_setresuid}, kExact, Family::Process},
+    {{SYS_setresgid}, kExact, Family::Process},
+    {{SYS_setsid}, kExact, Family::Process},
+    {{SYS_setpgid}, kExact, Family::Process},
     // A handler that restarts no call could give a held call EINTR, so it makes its process traced.
     {{SYS_rt_sigaction}, kExact},
 };
@@ -114,7 +122,7 @@ std::vector<int> descriptors_in(pid_t thread, const SystemCall& call) {
   } else if (Guest::is_splice(call)) {
     const auto [source, sink] = Guest::ends_of_splice(call);
     found = {source, sink};
-  } else {
+  } else if (!Guest::is_about_process(call)) {
     found = {first};
   }
   return found;
@@ -139,6 +147,7 @@ std::vector<int> Guest::held_32_bit_calls() const {
   return calls;
 }
 
+bool Guest::is_about_process(const SystemCall& call) { return hold_of(call).family == Family::Process; }
 bool Guest::is_poll(const SystemCall& call) { return hold_of(call).family == Family::Poll; }
 bool Guest::is_splice(const SystemCall& call) { return hold_of(call).family == Family::Splice; }
 

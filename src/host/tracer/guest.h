@@ -40,6 +40,7 @@ struct Guest {
   static programs::SystemCall native_call_in(const seccomp_notif& notice);
   std::vector<int> held_32_bit_calls() const;
 
+  static bool is_about_process(const programs::SystemCall& call);  // so it is held for the worker alone
   static bool is_poll(const programs::SystemCall& call);
   static bool is_splice(const programs::SystemCall& call);                      // or one of its kin
   static std::pair<int, int> ends_of_splice(const programs::SystemCall& call);  // its source and its sink

@@ -82,11 +82,16 @@ Cgroups::~Cgroups() {
   }
 }
 
+bool runs_guest(pid_t runner) {
+  siginfo_t end{};
+  return waitid(P_PID, runner, &end, WEXITED | WNOHANG | WNOWAIT) == 0;
+}
+
 Cgroups::Hold Cgroups::hold_for(pid_t runner, std::shared_ptr<const SpaceTags::Tag> tag) {
   fs::path path = root_ / cgroup_of(runner) / control_.group_name.data();
   if (tag) path += fmt::format("-{}", tag->space.id);
-  // The agent's own children run other nodes' workers, each of which must be able to end by itself.
-  if (siginfo_t end{}; waitid(P_PID, runner, &end, WEXITED | WNOHANG | WNOWAIT) == 0)
+  // Each guest must be able to end by itself.
+  if (runs_guest(runner))
     path += fmt::format("-guest{}", runner);
   auto found = groups_.find(path);
   if (found == groups_.end()) found = groups_.emplace(path, make(path)).first;

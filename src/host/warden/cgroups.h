@@ -11,6 +11,9 @@
 
 namespace keyspan::warden {
 
+// The agent's own children run other nodes' workers.
+bool runs_guest(pid_t runner);
+
 // Where the cgroup v2 hierarchy is mounted. Throws if it is not.
 std::filesystem::path cgroup_root();
 

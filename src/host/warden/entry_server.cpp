@@ -119,7 +119,7 @@ void EntryServer::on_knock(const std::shared_ptr<Runner>& runner, const std::str
 
 void EntryServer::admit(Runner& runner, const KeySpace& space) {
   try {
-    runner.tag = tags_.tag_for(space);
+    runner.tag = runs_guest(runner.pid) ? tags_.tag_for_guest(space, runner.pid) : tags_.tag_for(space);
     runner.group = groups_.hold_for(runner.pid, runner.tag);
     runner.lifeline = groups_.make_lifeline(runner.group);
   } catch (const std::exception& error) {

@@ -36,9 +36,19 @@ ino_t time_namespace_of(pid_t thread) { return inode_at(AT_FDCWD, fmt::format("/
 std::shared_ptr<const SpaceTags::Tag> SpaceTags::tag_for(const KeySpace& space) {
   if (space.id == sysv::kDefaultSpace) return nullptr;
   for (const auto& [inode, held] : tags_) {
-    if (auto tag = held.lock(); tag && tag->space.id == space.id) return tag;
+    if (auto tag = held.lock(); tag && tag->space.id == space.id && !tag->has_other_clocks) return tag;
   }
-  auto tag = std::make_shared<const Tag>(space, make_time_namespace());
+  return add({space, make_time_namespace()});
+}
+
+std::shared_ptr<const SpaceTags::Tag> SpaceTags::tag_for_guest(const KeySpace& space, pid_t runner) {
+  if (inode_at(AT_FDCWD, fmt::format("/proc/{}/ns/time_for_children", runner)) == time_namespace_of(runner))
+    return tag_for(space);
+  return add({space, os::open_proc(runner, "ns/time_for_children"), true});
+}
+
+std::shared_ptr<const SpaceTags::Tag> SpaceTags::add(Tag made) {
+  auto tag = std::make_shared<const Tag>(std::move(made));
   struct stat status{};
   os::must(fstat(tag->time_namespace.get(), &status), "cannot identify a time namespace");
   std::erase_if(tags_, [](const auto& entry) { return entry.second.expired(); });

@@ -26,11 +26,16 @@ class SpaceTags {
   struct Tag {
     KeySpace space;
     os::Fd time_namespace;
+    bool has_other_clocks = false;
   };
 
   // Hold it while any process may be in that namespace. Null for the default space. Throws if the kernel
   // cannot make one.
   std::shared_ptr<const Tag> tag_for(const KeySpace& space);
+
+  // The same for a spread worker. If its runner has made a namespace with the origin's clocks, that becomes one
+  // more tag of the space.
+  std::shared_ptr<const Tag> tag_for_guest(const KeySpace& space, pid_t runner);
 
   // NotFound if the thread has ended. Any other error's message is for its user.
   absl::StatusOr<KeySpace> space_of(pid_t thread) const;
@@ -42,6 +47,7 @@ class SpaceTags {
   std::string name_of(sysv::KeySpaceId space) const;
 
  private:
+  std::shared_ptr<const Tag> add(Tag made);
   absl::StatusOr<KeySpace> space_with(ino_t inode) const;
 
   std::map<ino_t, std::weak_ptr<const Tag>> tags_;  // empty until the first is made, and never again

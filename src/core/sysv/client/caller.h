@@ -123,6 +123,7 @@ class Caller final : public ShardClient {
   // those calls are settled. If nobody can see the end before `undone` is called, nothing else waits for it.
   void end_undo_list(UndoList list, int32_t pid, std::function<void()> undone = nullptr);
   bool may_have_adjustments(UndoList list) const;
+  void find_adjustments(UndoList list, std::function<void(bool has_some)> done);  // asks the sets
 
   // For an end that will be seen before end_undo_list. Calls `done` once the sets that it will change wait
   // for it.

@@ -81,6 +81,10 @@ class ObjectTable {
     end.is_seen ? confirm({from, end.call, 0, true}, context) : confirm_end(undo, end.call, context);
   }
 
+  bool has_adjustments(const Undo& undo) const {
+    return std::ranges::any_of(entries_, [&](const auto& each) { return !each.second.object.semaphores().adjusted(undo).empty(); });
+  }
+
   void hear(const Origin& from, const Recounted& answer, const StepContext& context) {
     recount_.on_answer(from, answer, context);
     resume(context);

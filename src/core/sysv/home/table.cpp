@@ -169,6 +169,10 @@ class Table final : public Machine {
     sets_.undo(from, end, context);
   }
 
+  void handle(const Origin& from, const FindAdjustments& asked, const StepContext& context) {
+    context.tell(from, asked.call, Done{sets_.has_adjustments({from, asked.list}) ? 1 : 0});
+  }
+
   void handle(const Origin& from, const Recounted& answer, const StepContext& context) {
     segments_.hear(from, answer, context);
   }

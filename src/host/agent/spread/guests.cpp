@@ -66,6 +66,7 @@ void Guests::start(const Key& key, const spread::Launch& launch) {
     Guest& guest = guests_[key];
     guest.pid = launch.rights.pid;
     guest.parent = launch.parent;
+    guest.group = launch.group;
     guest.uid = launch.rights.uid;
     guest.place = std::move(place);
     guest.permit = context_.server.allow_pid(guest.pid);
@@ -167,16 +168,19 @@ void Guests::deliver(const Key& key, const spread::Signal& signal) {
   };
   const Guest& guest = guests_.at(key);
   if (!guest.permit || signal.sender <= 0) return by_runner(nullptr);
-  if (signal.for_group || signal.number == SIGCONT) return context_.server.lend_pid(signal.sender, by_runner);
+  if (signal.for_group || signal.number == SIGCONT || signal.is_death_signal) return context_.server.lend_pid(signal.sender, by_runner);
   const programs::Signal relayed{
       guest.pid,     signal.number, signal.queued, signal.queued ? signal.value : 0,
       signal.sender, guest.uid,     guest.uid};
-  const auto sent = [this, key, by_runner](int error) {
-    error == 0 ? report(key, spread::Done{}) : by_runner(nullptr);
-  };
-  if (stand_ins_.user_of(signal.sender) != guest.uid) return context_.server.deliver(relayed, sent);
+  if (stand_ins_.user_of(signal.sender) != guest.uid) {
+    return context_.server.deliver(relayed, [this, key, by_runner](int error) {
+      error == 0 ? report(key, spread::Done{}) : by_runner(nullptr);
+    });
+  }
   report(key, spread::Detoured{});
-  stand_ins_.send_for_worker(relayed, [sent](int error, int32_t, int32_t) { sent(error); });
+  stand_ins_.send_for_worker(relayed, [this, key, signal](int error, int32_t, int32_t) {
+    report(key, spread::DetourEnded{error == 0 ? std::nullopt : std::optional(signal)});
+  });
 }
 
 bool Guests::is_expelled(const Origin& origin) const {
@@ -190,10 +194,15 @@ void Guests::on_map_changed() {
   }
 }
 
-void Guests::when_orphans_are_gone(std::function<void()> done) {
-  const Pending pending = afterwards(alive_, std::move(done));
+void Guests::when_orphans_are_gone(int32_t target, std::function<void(bool has_others)> done) {
+  const auto is_target = [target](const Guest& guest) {
+    return guest.pid == std::abs(int64_t{target}) || (target < 0 && guest.group == -int64_t{target});
+  };
+  const bool has_others = std::ranges::any_of(
+      guests_, [&](const auto& entry) { return is_expelled(entry.first.first) && !is_target(entry.second); });
+  const Pending pending = afterwards(alive_, [has_others, done = std::move(done)] { done(has_others); });
   for (auto& [key, guest] : guests_) {
-    if (is_expelled(key.first)) guest.awaiting_end.push_back(pending);
+    if (is_expelled(key.first) && is_target(guest)) guest.awaiting_end.push_back(pending);
   }
 }
 

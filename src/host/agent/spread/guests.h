@@ -19,8 +19,8 @@ class Guests {
   // Kills the workers of nodes that have been expelled.
   void on_map_changed();
 
-  // Calls `done` once those have been reaped.
-  void when_orphans_are_gone(std::function<void()> done);
+  // Calls `done` once those that `target` names, as in kill, have been reaped.
+  void when_orphans_are_gone(int32_t target, std::function<void(bool has_others)> done);
 
   // The only key space that a runner may enter. The default's id for any other process.
   sysv::KeySpaceId space_of(pid_t runner) const;
@@ -42,6 +42,7 @@ class Guests {
     std::optional<WatchedChannel> channel;
     int32_t pid = 0;
     int32_t parent = 0;
+    int32_t group = 0;
     uint32_t uid = 0;
     Placer::Place place;
     std::shared_ptr<void> permit;  // for its pid

@@ -80,6 +80,8 @@ void StandIns::on_request(Worker& worker, spread::Message& message) {
     if (!std::exchange(worker.has_asked, true)) on_launch(worker, std::move(*launch));
   } else if (const auto* heir = std::get_if<spread::Heir>(&message)) {
     worker.heir = context_.server.host_thread(heir->pid);
+  } else if (const auto* regrouped = std::get_if<spread::Regrouped>(&message)) {
+    note_group(worker, regrouped->witness);
   } else if (std::holds_alternative<spread::Sync>(message)) {
     post(worker, message);  // it tells the worker nothing
   } else if (std::holds_alternative<spread::Flow>(message) ||
@@ -109,8 +111,13 @@ void StandIns::on_launch(Worker& worker, spread::Launch launch) {
   } catch (const std::exception& error) {
     return keep_here(worker, error.what());
   }
-  placer_.when_informed([this, number = worker.number] {
-    if (const auto found = workers_.find(number); found != workers_.end()) place(found->second);
+  context_.server.find_adjustments(worker.who.subject.pid, [this, number = worker.number, alive = std::weak_ptr(alive_)](bool has_some) {
+    if (alive.expired()) return;
+    placer_.when_informed([=, this] {
+      const auto found = workers_.find(number);
+      if (found == workers_.end()) return;
+      has_some ? keep_here(found->second, "it has SEM_UNDO adjustments from before its exec") : place(found->second);
+    });
   });
 }
 
@@ -140,10 +147,14 @@ void StandIns::vet(Worker& worker) {
   launch.rights.space_id = worker.who.subject.credentials.space;
   launch.rights.proc_options = proc_options_;
   if (launch.rights.space.empty()) throw std::runtime_error("its key space is unknown");
-  worker.witness = context_.server.host_thread(launch.witness);
+  note_group(worker, launch.witness);
+  context_.show_to_shims();
+}
+
+void StandIns::note_group(Worker& worker, int32_t witness) const {
+  worker.witness = context_.server.host_thread(witness);
   worker.host_group = getpgid(worker.who.host_pid);
   worker.group = programs::proc::status(worker.who.host_pid).value_or(programs::proc::Status{}).group;
-  context_.show_to_shims();
 }
 
 void StandIns::place(Worker& worker) {
@@ -182,6 +193,7 @@ void StandIns::on_message(const Origin& host, uint64_t number, const spread::Mes
     return has_stop_under_way(worker) ? void() : on_stopped(worker, stop->signal);
   if (const auto* end = std::get_if<spread::Ended>(&message)) return on_ended(worker, *end);
   if (std::holds_alternative<spread::Detoured>(message)) return on_detour(worker);
+  if (const auto* end = std::get_if<spread::DetourEnded>(&message)) return end_detour(worker, end->unsent);
   if (const auto* taken = std::get_if<spread::Taken>(&message)) {
     worker.untaken -= taken->bytes;
   } else if (const auto* done = std::get_if<spread::Done>(&message)) {
@@ -222,6 +234,7 @@ void StandIns::leave_host(Worker& worker) {
   worker.host.reset();
   for (Pending& flush : worker.flushes) flush.reset();
   worker.deliveries.clear();
+  worker.after_detours.clear();
 }
 
 // An expelled node's programs can no longer run, and calls that their undo could change wait for it.

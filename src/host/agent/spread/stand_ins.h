@@ -51,7 +51,6 @@ class StandIns final : programs::ProcessObserver {
     std::shared_ptr<int> error;  // if the sender is to know
     std::unique_ptr<spread::Message> news;
     size_t size = 0;  // of the news, which counts as untaken while it waits
-    bool is_detoured = false;
   };
 
   struct Worker {
@@ -72,6 +71,8 @@ class StandIns final : programs::ProcessObserver {
     std::deque<Pending> flushes;  // that the stand-in is to answer; some have been settled otherwise
     Time flush_by;
     std::deque<Delivery> deliveries;  // the first is under way
+    int detours = 0;  // see spread::Detoured
+    std::vector<Pending> after_detours;
     std::deque<std::function<void(int)>> kills;
     programs::ExitHold exit;
     uint64_t continues = 0;
@@ -79,6 +80,7 @@ class StandIns final : programs::ProcessObserver {
     bool awaits_node = false;
     bool is_stopped = false;
     bool is_leaving = false;
+    bool has_lost_parent = false;
 
     bool has_stand_in() const { return channel && (!is_leaving || heir != 0); }
   };
@@ -93,6 +95,7 @@ class StandIns final : programs::ProcessObserver {
   void on_hang_up(Worker& worker);
   void on_launch(Worker& worker, spread::Launch launch);
   void vet(Worker& worker);
+  void note_group(Worker& worker, int32_t witness) const;
   void place(Worker& worker);
   void keep_here(Worker& worker, const std::string& why);
   void on_refused(Worker& worker, const spread::Refused& refusal);
@@ -109,7 +112,7 @@ class StandIns final : programs::ProcessObserver {
   void on_stopped(Worker& worker, int signal);
   void deliver(Worker& worker, Delivery delivery);
   void on_detour(Worker& worker);
-  void post_news(Worker& worker, Delivery& delivery);
+  void end_detour(Worker& worker, std::optional<spread::Signal> unsent);
   void deliver_next(Worker& worker, int error);
   void deliver_unblockable(Worker& worker, int signal, bool for_group);
   void skip_flushes(Worker& worker);

@@ -6,6 +6,7 @@
 #include "abi/spread_marks.h"
 #include "agent/spread/stand_ins.h"
 #include "os/pidfd.h"
+#include "os/proc.h"
 #include "os/proc_stat.h"
 #include "programs/proc.h"
 
@@ -31,6 +32,14 @@ bool may_send(const programs::Signal& signal, const programs::Identity& target) 
 bool is_stopped(pid_t process) { return os::ProcStat(process).state() == 'T'; }
 
 bool is_due(uint64_t signals, int signal) { return (signals >> (signal - 1) & 1) != 0; }
+
+// Blocked or not.
+bool has_pending(pid_t process, int signal) {
+  constexpr std::string_view kLabel = "\nShdPnd:";
+  const std::string status = os::read_proc(process, "status");
+  const size_t at = status.find(kLabel);
+  return at != std::string::npos && is_due(strtoull(&status[at + kLabel.size()], nullptr, 16), signal);
+}
 
 }  // namespace
 
@@ -156,24 +165,32 @@ void StandIns::on_stopped(Worker& worker, int signal) {
 }
 
 void StandIns::pass_on(Worker& worker, spread::Message news) {
-  if (worker.deliveries.empty() || worker.deliveries.front().is_detoured) return post(worker, news);
+  if (worker.deliveries.empty()) return post(worker, news);
   const size_t size = spread::to_bytes(news).size();
   worker.untaken += size;
   deliver(worker, {.news = std::make_unique<spread::Message>(std::move(news)), .size = size});
 }
 
-void StandIns::post_news(Worker& worker, Delivery& delivery) {
-  worker.untaken -= std::exchange(delivery.size, 0);
-  if (const std::unique_ptr<spread::Message> news = std::move(delivery.news)) post(worker, *news);
+void StandIns::on_detour(Worker& worker) {
+  ++worker.detours;
+  deliver_next(worker, 0);
 }
 
-void StandIns::on_detour(Worker& worker) {
-  if (!worker.deliveries.empty()) worker.deliveries.front().is_detoured = true;
-  for (Delivery& delivery : worker.deliveries) post_news(worker, delivery);
+void StandIns::end_detour(Worker& worker, std::optional<spread::Signal> unsent) {
+  if (unsent) {
+    unsent->sender = 0;
+    deliver(worker, {unsent});
+  }
+  if (--worker.detours > 0) return;
+  for (Pending& pending : std::exchange(worker.after_detours, {})) deliver(worker, {.pending = std::move(pending)});
 }
 
 void StandIns::deliver(Worker& worker, Delivery delivery) {
-  if (!worker.host || (worker.deliveries.empty() && !delivery.signal)) return;
+  if (!worker.host) return;
+  if (worker.deliveries.empty() && !delivery.signal) {
+    if (worker.detours > 0) worker.after_detours.push_back(std::move(delivery.pending));
+    return;
+  }
   worker.deliveries.push_back(std::move(delivery));
   if (worker.deliveries.size() == 1) post(worker, *worker.deliveries.front().signal);
 }
@@ -184,8 +201,9 @@ void StandIns::deliver_next(Worker& worker, int error) {
   std::vector<Pending> finished;
   do {
     Delivery& first = worker.deliveries.front();
-    post_news(worker, first);
-    finished.push_back(std::move(first.pending));
+    worker.untaken -= first.size;
+    if (first.news) post(worker, *first.news);
+    (worker.detours > 0 ? worker.after_detours : finished).push_back(std::move(first.pending));
     worker.deliveries.pop_front();
   } while (!worker.deliveries.empty() && !worker.deliveries.front().signal);
   if (!worker.deliveries.empty()) post(worker, *worker.deliveries.front().signal);
@@ -210,6 +228,11 @@ void StandIns::skip_flushes(Worker& worker) {
 void StandIns::look_for_stop(Worker& worker) {
   const pid_t process = worker.heir != 0 ? worker.heir : worker.who.host_pid;
   if (!worker.has_stand_in() || worker.launch || !is_stopped(process)) return;
+  // It cannot pass this on while it is stopped. It runs again once its worker has ended.
+  if (worker.heir == 0 && !worker.has_lost_parent && has_pending(process, spread::kParentEndedFatally)) {
+    worker.has_lost_parent = true;
+    deliver(worker, {spread::Signal{.number = SIGKILL, .is_death_signal = true}});
+  }
   if (std::exchange(worker.is_stopped, true)) return skip_flushes(worker);
   const bool for_group = worker.heir != 0 ||
                          is_due(programs::proc::due_signals(worker.witness).stopping, SIGSTOP) ||

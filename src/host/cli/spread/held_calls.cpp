@@ -1,7 +1,6 @@
 #include "cli/spread/held_calls.h"
 
 #include <sys/ioctl.h>
-#include <sys/prctl.h>
 
 #include "os/packet.h"
 #include "os/proc.h"
@@ -12,13 +11,14 @@ namespace keyspan::spread {
 using tracer::Guest;
 
 HeldCalls::HeldCalls(const Launch& launch, Guest& guest, OriginCalls& origin, FileCalls& files,
-                     PipeCalls& pipes, std::optional<RemoteFiles>& remote_files)
+                     PipeCalls& pipes, std::optional<RemoteFiles>& remote_files, std::function<void(const HeldCall&)> serve_process)
     : launch_(launch),
       guest_(guest),
       origin_(origin),
       files_(files),
       pipes_(pipes),
       remote_files_(remote_files),
+ serve_process_(std::move(serve_process)),
       splices_(launch, guest, origin, std::bind_front(&HeldCalls::serve_on, this)),
       has_fast_pipes_(Plan::parse(launch.plan).value_or(Plan{}).fast_pipes) {}
 
@@ -40,8 +40,8 @@ bool HeldCalls::serve(int tracer) {
   const HeldCall call(listener_.get(), held.notice);
   const uint32_t stream = std::countr_zero(held.streams.to_ullong());
   if (remote_files_) remote_files_->catch_up();  // the call may announce a close
-  if (call.number == SYS_prctl) {
-    serve_death_signal(call);
+  if (Guest::is_about_process(call)) {
+    serve_process_(call);
   } else if (call.number == SYS_io_submit) {
     serve_submission(call, held.streams);
   } else if (Guest::is_poll(call)) {
@@ -52,14 +52,6 @@ bool HeldCalls::serve(int tracer) {
     serve_on(call, stream);
   }
   return true;
-}
-
-void HeldCalls::serve_death_signal(const HeldCall& call) {
-  const DeathSignalCall made{.sets = static_cast<int>(call.arguments[0]) == PR_SET_PDEATHSIG,
-                             .signal = static_cast<uint64_t>(call.arguments[1])};
-  origin_.ask(call.thread(), made, [=](const FileAnswer& got) {
-    made.sets ? call.answer(got.result) : call.answer_at(call.arguments[1], got.result);
-  });
 }
 
 // The kernel brings the requests on regular files to RemoteFiles.

@@ -11,7 +11,8 @@ namespace keyspan::spread {
 class HeldCalls {
  public:
   HeldCalls(const Launch& launch, tracer::Guest& guest, OriginCalls& origin, FileCalls& files,
-            PipeCalls& pipes, std::optional<RemoteFiles>& remote_files);
+            PipeCalls& pipes, std::optional<RemoteFiles>& remote_files,
+ std::function<void(const HeldCall&)> serve_process);
 
   // Call it for each forwarded file, before the tracer starts.
   void add(uint32_t stream, tracer::Guest::File identity) const;
@@ -26,7 +27,6 @@ class HeldCalls {
   int look() { return splices_.look(); }
 
  private:
-  void serve_death_signal(const HeldCall& call);
   void serve_submission(const HeldCall& call, tracer::Guest::Streams streams);
   bool serve_flags(const HeldCall& call, const OpenFile& file);
   void serve_on(const HeldCall& call, uint32_t stream);
@@ -38,6 +38,7 @@ class HeldCalls {
   FileCalls& files_;
   PipeCalls& pipes_;
   std::optional<RemoteFiles>& remote_files_;
+  const std::function<void(const HeldCall&)> serve_process_;  // see Guest::is_about_process
   Splices splices_;
   const bool has_fast_pipes_;
   os::Fd listener_;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/ioctl.h>
+#include <sys/ipc.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 
@@ -69,6 +70,10 @@ int64_t RealFiles::run(FileCall& call, std::string& bytes) {
     case Verb::Status:
       bytes.resize(sizeof(struct stat));
       return marked(SYS_fstat, file, bytes.data());
+    case Verb::Key: {
+      const key_t key = ftok(fmt::format("/proc/self/fd/{}", file).c_str(), 0);
+      return key < 0 ? -errno : key;
+    }
     case Verb::Truncate:
       return marked(SYS_ftruncate, file, call.size);
     case Verb::Allocate:

@@ -5,8 +5,6 @@
 #include <grp.h>
 #include <linux/sched.h>
 #include <sched.h>
-#include <sys/eventfd.h>
-#include <sys/prctl.h>
 #include <sys/ptrace.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
@@ -17,13 +15,15 @@
 #include <fstream>
 
 #include "abi/spread_marks.h"
+#include "cli/spread/clocks.h"
+#include "cli/spread/death_signal.h"
+#include "cli/spread/relay.h"
 #include "cli/spread/held_calls.h"
 #include "cli/spread/parts.h"
 #include "cli/spread/poller.h"
 #include "cli/spread/remote_files.h"
 #include "os/pidfd.h"
 #include "os/proc.h"
-#include "os/spare_pids.h"
 #include "shim/runtime/kernel.h"
 #include "tracer/guest.h"
 
@@ -91,24 +91,6 @@ pid_t make_group() {
   return leader;
 }
 
-// Has a relay send it, so that it names its sender; see abi/relay_mark.h. The relay can name `group` only by
-// joining it. Gives nothing if the pid is in use on this node.
-std::optional<int> send_as(pid_t sender, uid_t user, pid_t group, pid_t target, int signal) {
-  const os::Fd go(eventfd(0, EFD_CLOEXEC));
-  const long relay = os::clone_with_pid(
-      {}, sender, [](clone_args& child) { return shim::raw(SYS_clone3, &child, sizeof child); });
-  if (relay < 0) return std::nullopt;
-  if (eventfd_t count = 0; relay == 0) {
-    prctl(PR_SET_PDEATHSIG, SIGKILL);
-    const bool is_sent = eventfd_read(go.get(), &count) == 0 && act_as(user) && kill(target, signal) == 0;
-    _exit(is_sent ? 0 : errno);
-  }
-  target > 0 || setpgid(relay, group) == 0 ? eventfd_write(go.get(), 1) : kill(relay, SIGKILL);
-  int status = 0;
-  while (waitpid(relay, &status, __WALL | WUNTRACED) > 0 && WIFSTOPPED(status)) kill(relay, SIGCONT);
-  return WIFEXITED(status) ? std::optional(WEXITSTATUS(status)) : std::nullopt;
-}
-
 void make_mark(const fs::path& mark) {
   os::must(os::Fd(creat(mark.c_str(), 0444)).get(), "cannot write in the run directory");
 }
@@ -130,9 +112,10 @@ class Runner {
   bool follow_start();
   std::string obstacle_at(int status) const;
   void on_end(int status);
-  bool has_own_group() const;
+  void serve_process(const HeldCall& call);
+  std::vector<pid_t> members_of(pid_t group) const;
   void on_message(Message& message);
-  int send_signal(const Signal& signal) const;
+  int send_signal(Signal signal) const;
   int look();
   void kill_all();
   void reap();
@@ -148,7 +131,8 @@ class Runner {
   PipeCalls pipe_calls_{launch_, origin_, pipes_, copier_};
   FileCalls file_calls_{origin_, copier_};
   std::optional<RemoteFiles> files_;
-  HeldCalls held_calls_{launch_, guest_, origin_, file_calls_, pipe_calls_, files_};
+  HeldCalls held_calls_{launch_, guest_, origin_, file_calls_, pipe_calls_, files_, std::bind_front(&Runner::serve_process, this)};
+  DeathSignal death_signal_{origin_};
   bool has_tracer_ = true;
   enter::Admission admission_;
   enter::Helper tracer_;
@@ -159,6 +143,7 @@ class Runner {
   fs::path group_mark_;
   bool has_started_ = false;
   pid_t worker_ = 0;
+  pid_t left_group_ = 0;
   std::optional<int> status_;
   std::optional<Sync> sync_due_;
 };
@@ -196,6 +181,7 @@ void Runner::start(const char* run_dir) {
   guest_.group.here = make_group();
   guest_.group.at_origin = launch_.group;
   for (const std::string& cgroup : rights.cgroups) join(cgroup);
+  carry_clocks(launch_.clocks);
   admission_ = enter_as(rights, run_dir);
   std::vector<os::Fd> pipes = forward_files();
   if (launch_.has_strict_saves) enter::choose_strict_saves();
@@ -320,6 +306,7 @@ bool Runner::follow_start() {
       return false;
     }
     has_started_ = true;
+    death_signal_.begin(worker_);
     channel_.send(Started{});
   }
   return true;
@@ -344,7 +331,7 @@ void Runner::on_message(Message& message) {
   if (const auto* adopted = std::get_if<Adopted>(&message)) guest_.parent = adopted->parent;
   if (const auto* answer = std::get_if<FileAnswer>(&message)) origin_.on_answer(*answer);
   if (const auto* signal = std::get_if<Signal>(&message)) {
-    const int error = send_signal(*signal);
+    const int error = signal->is_death_signal && !death_signal_.is_wanted(worker_) ? 0 : send_signal(*signal);
     if (signal->is_last) kill_all();
     origin_.look(true);
     channel_.send(Done{error});
@@ -358,15 +345,14 @@ int Runner::look() {
 }
 
 // With the user's rights, except that no worker survives its stand-in.
-int Runner::send_signal(const Signal& signal) const {
+int Runner::send_signal(Signal signal) const {
+  if (!status_ && left_group_ == getpgid(worker_)) signal.for_group = false;  // its call has yet to go on
   const pid_t target = signal.for_new_group ? -worker_ : signal.for_group ? -guest_.group.here : worker_;
   if (signal.number == SIGKILL && !status_ && !signal.for_new_group) kill(worker_, SIGKILL);
-  if (status_ && !signal.for_group && !(signal.for_new_group && has_own_group())) return ESRCH;
+  // Once the worker has ended, its id may come to be a stranger's.
+  if (status_ && !signal.for_group && (!signal.for_new_group || members_of(worker_).empty())) return ESRCH;
   if (signal.sender > 0 && !status_ && !signal.queued) {
-    const pid_t in_node = signal.for_group ? 0 : launch_.rights.pid;
-    if (const auto error =
-            send_as(signal.sender, launch_.rights.uid, guest_.group.here, in_node, signal.number))
-      return *error;
+    if (const auto error = relay(signal, launch_.rights, guest_.group.here)) return *error;
   }
   if (!act_as(launch_.rights.uid)) return errno;
   const sigval value{.sival_ptr = reinterpret_cast<void*>(signal.value)};
@@ -395,13 +381,32 @@ void Runner::on_end(int status) {
   fs::rename(mark_, group_mark_, none);
 }
 
-// Once the worker has ended, its id may come to be a stranger's.
-bool Runner::has_own_group() const {
-  std::ifstream members(fmt::format("/proc/self/fd/{}/cgroup.procs", admission_.cgroup.get()));
-  for (pid_t member = 0; members >> member;) {
-    if (getpgid(member) == worker_) return true;
+// The stand-in follows a worker that makes a group of its own, as if that had been before the exec. It cannot
+// if it must still pass on the old group's signals, to children that stay there.
+void Runner::serve_process(const HeldCall& call) {
+  if (!has_started_) return call.answer();
+  const bool is_session = call.number == SYS_setsid;
+  if (!is_session && call.number != SYS_setpgid) return death_signal_.serve(call, worker_);
+  const auto is_own = [&](pid_t pid) { return pid == 0 || pid == launch_.rights.pid; };
+  if (!(is_session || (is_own(call.arguments[0]) && is_own(call.arguments[1]))) ||
+      guest_.group.here == worker_ || members_of(guest_.group.here) != std::vector{worker_})
+    return call.answer();
+  origin_.ask(call.thread(), LeadCall{.is_session = is_session}, [=, this](const FileAnswer& got) {
+    if (got.result >= 0 && left_group_ == 0) {
+      left_group_ = guest_.group.here.exchange(worker_);
+      mknod(group_mark_.c_str(), S_IFREG | 0444, 0);
+    }
+    call.answer();
+  });
+}
+
+std::vector<pid_t> Runner::members_of(pid_t group) const {
+  std::ifstream all(fmt::format("/proc/self/fd/{}/cgroup.procs", admission_.cgroup.get()));
+  std::vector<pid_t> members;
+  for (pid_t each = 0; all >> each;) {
+    if (getpgid(each) == group) members.push_back(each);
   }
-  return false;
+  return members;
 }
 
 bool Runner::has_processes() const {

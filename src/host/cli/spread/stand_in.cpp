@@ -41,6 +41,12 @@ SignalSet set_blocked(SignalSet blocked) {
   return before;
 }
 
+bool is_pending(int signal) {
+  SignalSet pending = 0;
+  raw(SYS_rt_sigpending, &pending, sizeof pending);
+  return (pending & shim::signal_bit(signal)) != 0;
+}
+
 void say(std::string_view program, std::string_view what) {
   const std::string line = fmt::format("keyspan: {:?} {}\n", program, what);
   if (os::is_standard_error(STDERR_FILENO, syscall))
@@ -141,7 +147,9 @@ class StandIn {
   void watch_parent();
   void report_parent();
   void serve(const DeathSignalCall& call);
-  static int send_for_worker(const Kill& kill);
+  void serve(const LeadCall& call);
+  int mark_of_parents_end() const;
+  int send_for_worker(const Kill& kill);
   void stop_if_due();
   void end_if_due();
   void leave_heir();
@@ -163,6 +171,8 @@ class StandIn {
   int flushes_due_ = 0;
   uint64_t continues_ = 0;
   int stop_due_ = 0;
+  bool is_stop_for_group_ = false;
+  int death_signal_ = 0;
   std::optional<int> status_;
   bool is_over_ = false;   // nothing of the worker's runs any more
   bool is_urged_ = false;  // its end must not wait for a reader
@@ -223,11 +233,30 @@ void StandIn::report_parent() {
 
 // A worker next looks whether its parent had ended already.
 void StandIn::serve(const DeathSignalCall& call) {
-  int present = 0;
-  prctl(PR_GET_PDEATHSIG, &present);
-  const long result = call.sets ? raw(SYS_prctl, PR_SET_PDEATHSIG, call.signal) : present;
+  if (call.sets && call.signal >= NSIG) return tell(FileAnswer{call.number, -EINVAL});
+  if (call.sets) {
+    pass_signals_on();
+    death_signal_ = static_cast<int>(call.signal);
+    prctl(PR_SET_PDEATHSIG, mark_of_parents_end());
+  }
   report_parent();
-  tell(FileAnswer{call.number, result});
+  tell(FileAnswer{call.number, call.sets ? 0 : death_signal_});
+}
+
+int StandIn::mark_of_parents_end() const {
+  return death_signal_ == 0 ? 0 : death_signal_ == SIGKILL ? kParentEndedFatally : kParentEnded;
+}
+
+// The worker is alone in both groups, so for now it does not matter whether a signal was for one of them.
+void StandIn::serve(const LeadCall& call) {
+  if ((call.is_session ? setsid() : setpgid(0, 0)) < 0) return tell(FileAnswer{call.number, -errno});
+  try {
+    channel_.send(Regrouped{witness_.emplace(program_.arguments).pid()});
+  } catch (const std::system_error& error) {
+    say(program_.path, fmt::format("alone will get its group's signals: {}", error.what()));
+    channel_.send(Regrouped{});
+  }
+  tell(FileAnswer{call.number});
 }
 
 // Whatever has been seen here may be the effect of a signal, or of a later step of its sender's.
@@ -241,6 +270,7 @@ void StandIn::on_message(Message& message) {
   if (auto* data = std::get_if<Data>(&message)) pipes_.on_data(std::move(*data));
   if (auto* call = std::get_if<PipeCall>(&message)) tell(pipes_.serve(*call));
   if (const auto* call = std::get_if<DeathSignalCall>(&message)) serve(*call);
+  if (const auto* call = std::get_if<LeadCall>(&message)) serve(*call);
   if (std::holds_alternative<Started>(message)) on_started();
   if (std::holds_alternative<Flush>(message)) ++flushes_due_;
   if (std::holds_alternative<Sync>(message)) channel_.send(message);
@@ -271,6 +301,8 @@ void StandIn::on_started() {
   }
   const rlimit none{RLIM_INFINITY, RLIM_INFINITY};
   setrlimit(RLIMIT_CPU, &none);
+  prctl(PR_GET_PDEATHSIG, &death_signal_);
+  prctl(PR_SET_PDEATHSIG, mark_of_parents_end());
   tell(Started{});
 }
 
@@ -278,30 +310,34 @@ void StandIn::on_started() {
 bool StandIn::is_for_group(const signalfd_siginfo& info) const {
   if (is_heir_) return !is_for_own_write(info);
   return (info.ssi_code == SI_USER || info.ssi_code == SI_KERNEL) &&
-         witness_->take(static_cast<int>(info.ssi_signo));
+         witness_ && witness_->take(static_cast<int>(info.ssi_signo));
 }
 
 void StandIn::pass_signals_on() {
   for (signalfd_siginfo info{}; read(signals_.get(), &info, sizeof info) > 0;) {
-    const int number = static_cast<int>(info.ssi_signo);
     const bool queued = info.ssi_code == SI_QUEUE;
     const bool for_group = is_for_group(info);
+    const bool is_death_signal = !for_group && !queued && std::cmp_equal(info.ssi_signo, mark_of_parents_end());
+    const int number = is_death_signal ? death_signal_ : static_cast<int>(info.ssi_signo);
     const bool is_own = is_for_own_write(info) && !for_group;
     if (is_own || (number == SIGCONT && queued && info.ssi_int == kOwnContinue)) continue;
     if (number == SIGCONT) {
       ++continues_;
       stop_due_ = 0;
     }
+    if (number == SIGTSTP || number == SIGTTIN || number == SIGTTOU) is_stop_for_group_ = for_group;
     is_urged_ |= status_ && (number == SIGTERM || number == SIGINT || number == SIGHUP);
-    channel_.send(Signal{number, for_group, static_cast<int32_t>(info.ssi_pid), queued, info.ssi_ptr});
+    channel_.send(Signal{.number = number, .for_group = for_group, .sender = static_cast<int32_t>(info.ssi_pid), .queued = queued, .value = info.ssi_ptr, .is_death_signal = is_death_signal});
   }
   for (; flushes_due_ > 0; --flushes_due_) channel_.send(Flush{});
 }
 
-// A worker of root's may have given up rights since it started.
+// A worker of root's may have given up rights since it started. A change of user clears our death signal.
 int StandIn::send_for_worker(const Kill& kill) {
   const os::CapabilitiesLowered lowered(kill.cap_kill ? 0 : CAP_TO_MASK(CAP_KILL));
   const bool is_root = getuid() == 0;
+  const bool loses_mark = is_root && kill.effective_uid != 0 && death_signal_ != 0;
+  const pid_t parent = marked(SYS_getppid);
   if (is_root && !lowered) return EAGAIN;
   if (const long error = is_root ? raw(SYS_setresuid, kill.real_uid, kill.effective_uid, 0) : 0)
     return -error;
@@ -311,6 +347,11 @@ int StandIn::send_for_worker(const Kill& kill) {
   info.si_value.sival_ptr = reinterpret_cast<void*>(kill.value);
   const long result = marked(kill.queued ? SYS_rt_sigqueueinfo : SYS_kill, kill.target, kill.number, &info);
   if (is_root) raw(SYS_setresuid, 0, 0, 0);
+  if (loses_mark) {
+    prctl(PR_SET_PDEATHSIG, mark_of_parents_end());
+    if (marked(SYS_getppid) != parent && !is_pending(mark_of_parents_end()))
+      marked(SYS_kill, getpid(), mark_of_parents_end());
+  }
   return -result;
 }
 
@@ -330,6 +371,9 @@ void StandIn::stop_if_due() {
       stop_due_ = 0;
       set_blocked(~only);
       set_blocked(kAllSignals);
+      if (is_pending(SIGCONT)) continue;
+      ++continues_;  // the kernel has dropped the stop, since our group is orphaned
+      channel_.send(Signal{SIGCONT, is_stop_for_group_});
     }
   }
 }

@@ -1,5 +1,4 @@
 #include <fcntl.h>
-#include <fmt/format.h>
 #include <sys/personality.h>
 #include <sys/stat.h>
 #include <sys/time.h>
@@ -7,7 +6,7 @@
 
 #include <filesystem>
 
-#include "abi/undo_marks.h"
+#include "cli/spread/clocks.h"
 #include "cli/spread/parts.h"
 #include "shim/runtime/kernel.h"
 
@@ -24,8 +23,6 @@ void refuse_what_exec_keeps() {
   // The stand-in's work would count against it.
   if (rlimit time{}; getrlimit(RLIMIT_CPU, &time) == 0 && time.rlim_max != RLIM_INFINITY)
     throw std::runtime_error("it has a hard limit on CPU time; `ulimit -S -t` sets one that can be carried");
-  if (access(fmt::format("{}{}", programs::kUndoMarksPath, getpid()).c_str(), F_OK) == 0)
-    throw std::runtime_error("it has used SEM_UNDO before its exec");
 }
 
 uint64_t ignored_signals() {
@@ -51,6 +48,7 @@ void survey_process(Launch& launch) {
   launch.parent = getppid();
   launch.group = getpgrp();
   launch.session = getsid(0);
+  launch.clocks = read_clocks();
 }
 
 }  // namespace keyspan::spread

@@ -2,6 +2,9 @@
 
 #include <sys/resource.h>
 
+#include <array>
+#include <cstdio>
+
 #include "os/proc.h"
 #include "shim/runtime/kernel.h"
 
@@ -16,6 +19,15 @@ class ThreadState {
   shim::SignalSet unheeded() const { return signals("\nSigBlk:") | signals("\nSigIgn:"); }
   shim::SignalSet handled() const { return signals("\nSigCgt:"); }
   bool sleeps_deeply() const { return status_.find("\nState:\tD") != std::string::npos; }
+
+  // Its effective user and group, and those for files.
+  std::array<uint32_t, 4> acting_ids() const {
+    std::array<uint32_t, 4> ids{};
+    const char* lines = &status_[std::min(status_.find("\nUid:"), status_.size())];
+    // NOLINTNEXTLINE(cert-err34-c)
+    sscanf(lines, " Uid: %*u %u %*u %u Gid: %*u %u %*u %u", ids.data(), &ids[1], &ids[2], &ids[3]);
+    return ids;
+  }
 
  private:
   shim::SignalSet signals(std::string_view label) const {

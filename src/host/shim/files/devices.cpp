@@ -141,21 +141,30 @@ dev_t cluster_device(const FileName& name, dev_t device) {
 }
 
 // Of the real file, if this is a spread worker's forwarded one.
-std::optional<spread::FileIdentity> identity_behind(const FileName& name, uint64_t inode) {
+template <class Value>
+std::optional<Value> attribute_behind(const FileName& name, uint64_t inode, const char* attribute) {
   if (inode - spread::kFirstForwardedInode >= spread::kMostFiles) return std::nullopt;
   const SignalsBlocked blocked;
   const DescriptorsBorrowed borrowed;
   const bool has_path = name.path != nullptr && *name.path != '\0';
   const long file = has_path ? marked(SYS_openat, name.folder, name.path, O_PATH | O_CLOEXEC) : name.folder;
   if (failed(file)) return std::nullopt;
-  spread::FileIdentity real;
+  Value real{};
   const long size = marked(SYS_getxattr, NumberedPath("/proc/thread-self/fd/", file).text,
-                           spread::kIdentityAttribute, &real, sizeof real);
+                           attribute, &real, sizeof real);
   if (has_path) raw(SYS_close, file);
   return size == sizeof real ? std::optional(real) : std::nullopt;
 }
 
+std::optional<spread::FileIdentity> identity_behind(const FileName& name, uint64_t inode) {
+  return attribute_behind<spread::FileIdentity>(name, inode, spread::kIdentityAttribute);
+}
+
 }  // namespace
+
+std::optional<int64_t> key_behind(const char* path, uint64_t inode) {
+  return attribute_behind<int64_t>({AT_FDCWD, path, 0}, inode, spread::kKeyAttribute);
+}
 
 bool user_has_doubts() {
   const Table* known = table();

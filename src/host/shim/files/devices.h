@@ -37,4 +37,7 @@ void correct(const FileName& name, struct statx& file);
 // Makes a call of the stat family, and corrects its result. Empty for any other call.
 std::optional<long> stat_call(const programs::SystemCall& call);
 
+// If this is a spread worker's forwarded file, its spread::kKeyAttribute.
+std::optional<int64_t> key_behind(const char* path, uint64_t inode);
+
 }  // namespace keyspan::shim

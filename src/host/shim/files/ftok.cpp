@@ -226,8 +226,9 @@ long stat_for_ftok(const char* path, struct stat& file) {
     return error;
   }
   if (const long error = enroll()) return error;
-  if (const long error = sight_by_name(AT_FDCWD, path, sighting)) return error;
-  const auto [key, doubt] = key_of(sighting);
+  const std::optional<int64_t> real = key_behind(path, file.st_ino);
+  if (const long error = real ? 0 : sight_by_name(AT_FDCWD, path, sighting)) return error;
+  const auto [key, doubt] = real ? ClusterKey{*real} : key_of(sighting);
   if (doubt != nullptr) warn(doubt, path);
   if (key < 0) return key;
   file.st_ino = key & 0xffff;

@@ -73,7 +73,7 @@ dirent* next_elsewhere(DIR* folder) {
   if (!is_proc(dirfd(folder), ".")) return nullptr;  // it was closed, and its memory used again
   for (std::string_view number; !(number = unlisted.next()).empty();) {
     const pid_t pid = pid_named(number);
-    if (pid == 0 || !is_first_mention(number) || !lives_elsewhere(pid)) continue;
+    if (pid == 0 || !is_first_mention(number) || is_guest(pid) || !lives_elsewhere(pid)) continue;
     added = {.d_ino = static_cast<ino_t>(pid), .d_reclen = sizeof(added), .d_type = DT_DIR};
     std::memcpy(added.d_name, number.data(), number.size());
     return &added;
