@@ -21,4 +21,4 @@ The ids run from 2²² to 2²³, so that they still have seven digits and fit a 
 
 **Cost.** Programs that separate ssh sessions start now have different parents, as on one machine. A job that relied on the old constant parts, so the changelog says so.
 
-**What stays** is `one-parent-for-mpich-jobs`. We know of no variable by which MPICH's launcher and its like name a start. Their daemons' pids would part one job's ranks, which is worse than joining two jobs that key spaces can part.
+**What stayed** was [one-parent-for-mpich-jobs](one-parent-for-mpich-jobs.md). We know of no variable by which MPICH's launcher and its like name a start. Their daemons' pids would part one job's ranks, which is worse than joining two jobs that key spaces can part.

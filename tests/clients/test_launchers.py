@@ -31,9 +31,9 @@ def test_a_program_sees_that_its_launcher_has_ended(cluster, linking):
     assert seen == ("PARENT 0\n", f"1 {errno.ESRCH}\n")
 
 
-def parent_of(cluster, node, variables="", script=False):
+def parent_of(cluster, node, variables="", script=False, options=()):
     """What getppid gives under a launcher of its own, which sets `variables`, and perhaps under a script as well."""
-    launcher = ["sh", "-c", f'{variables} "$@"; true', "sh"]
+    launcher = ["sh", "-c", f'shift {len(options)}; {variables} "$@"; true', "sh", *options]
     between = ["sh", "-c", '"$@"; true', "sh"] if script else []
     return subprocess.check_output([*launcher, *between, *cluster.command(node, [DEPENDANT])], input=b"").split()[0]
 
@@ -55,8 +55,14 @@ def test_so_are_those_of_a_launcher_that_names_only_ranks(cluster):
     assert parent_of(cluster, 0, "PMI_RANK=0") == parent_of(cluster, 1, "PMI_RANK=1")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: one-parent-for-mpich-jobs")
-def test_two_starts_of_such_a_launcher_are_two_parents(cluster):
+def test_the_daemons_of_each_mpiexec_are_one_parent(cluster):
+    first, second = ({parent_of(cluster, rank, f"PMI_RANK={rank}", options=["--control-port", f"login:{port}", "--proxy-id", str(rank)])
+                      for rank in (0, 1)} for port in (41205, 40985))
+    assert len(first) == len(second) == 1 and first != second
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: one-parent-for-unnamed-starts")
+def test_two_starts_of_a_launcher_that_names_only_ranks_are_two_parents(cluster):
     assert parent_of(cluster, 0, "PMI_RANK=0") != parent_of(cluster, 0, "PMI_RANK=0")
 
 

@@ -120,20 +120,6 @@ def test_a_named_semaphore_of_a_program_with_no_segment_is_created_once():
     assert outcomes == ["0", "EEXIST"]
 
 
-@known("remote-start-time")
-def test_a_process_can_be_older_than_the_machine_that_looks_at_it():
-    with LocalCluster(4) as cluster, cluster.start(0, ["sh", "-c", "echo $$; read end"], **PIPES) as process:
-        pid = read_line(process.stdout)
-        time.sleep(2)
-        booted = ["unshare", "--time", "--fork", f"--boottime=-{int(time.clock_gettime(time.CLOCK_BOOTTIME))}"]
-        run_checked([*booted, BIN / "keyspan", "drill", "--dir", cluster.directory, "restart", 3])
-        ask = ["ps", "-o", "etimes=", "-p", pid]
-        there = ["nsenter", "--time", "--target", (cluster.directory / "node3/agent.pid").read_text().split()[0], *cluster.command(3, ask)]
-        eventually(lambda: run_checked(there, check=False).stdout)
-        age = int(cluster.run(0, ask).stdout)
-        assert int(run_checked(there).stdout) >= age
-
-
 @known("early-child-loses-terminal")
 def test_a_later_child_keeps_the_terminal_when_its_parent_leads_a_pipeline():
     script = "setpgrp; fork or print tcgetpgrp(0) == getpgrp ? 'kept' : 'lost'; wait"

@@ -1,48 +1,78 @@
-"""Node 3's machine has been up for ten days longer than the others."""
+"""Machines that have been up for different times."""
 
 import subprocess
+import time
 
 import pytest
-from jobs import SpreadCluster, master, places
-from localcluster import BIN, eventually, run_checked
+from jobs import master, places
+from localcluster import BIN, LocalCluster, eventually, run_checked
+from support import in_network
+from test_listed_machines import Agents
 
-TEN_DAYS = 864000
+USUAL, OLD, THIRD, NEW = range(150, 154)
+COUNCIL = "127.1.0.150,127.1.0.151,127.1.0.152"
+
+
+class Site(Agents):
+    def command(self, machine, options, program):
+        enter = ["nsenter", "--time", "--target", self.running[machine].pid]
+        return [*map(str, [*enter, BIN / "keyspan", "run", "--run-dir", self._folder / f"{machine}/run", *options, "--", *program])]
+
+    def age(self, machine, pid):
+        return int(run_checked(self.command(machine, [], ["ps", "-o", "etimes=", "-p", pid])).stdout)
+
+    def start_sleeper(self, machine):
+        return subprocess.Popen(self.command(machine, [], ["sh", "-c", "echo $$; read end"]), stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+
+    def boot(self, machine, *offsets):
+        add_config = ["sh", "-c", f'exec "$@" --config {self._folder}/config.toml', "sh"]
+        self.start(machine, COUNCIL, boot=["unshare", "--time", *offsets, *add_config], first_start=machine != NEW)
 
 
 @pytest.fixture(scope="module")
-def uneven():
-    with SpreadCluster(nodes=4) as made:
-        run_checked(["unshare", "--time", "--fork", "--monotonic", TEN_DAYS // 2, "--boottime", TEN_DAYS,
-                     BIN / "keyspan", "drill", "--dir", made.directory, "restart", 3])
-        eventually(lambda: not made.run([0, "--spread", "env", "--nodes", "node3"], ["env"], input="", check=False).stderr)
-        yield made
-
-
-def on_node3(cluster, options, program):
-    agent = (cluster.directory / "node3/agent.pid").read_text().split()[0]
-    return run_checked(["nsenter", "--time", "--target", agent, *cluster.command([3, *options], program)], input="")
-
-
-JOB = """
-    gate = libc.semget(0, 1, 0o600); clocks = [time.CLOCK_MONOTONIC, time.CLOCK_BOOTTIME]
-    before = [time.clock_gettime(each) for each in clocks]; out, into = pipe()
-    wait(start(f"semop({gate}, 1); os.write({into}, b'%a' % [time.clock_gettime(each) for each in {clocks}])"))
-    semop(gate, -1, 0o4000)
-    say([first < its < time.clock_gettime(each) for first, its, each in zip(before, eval(os.read(out, 99)), clocks)])
-"""
+def site(tmp_path_factory):
+    home = tmp_path_factory.mktemp("site")
+    (home / "config.toml").write_text('spread = "on"\n')
+    with LocalCluster(1) as network:
+        made = Site(network, home)
+        try:
+            made.boot(USUAL)
+            made.boot(OLD, "--monotonic=400000", "--boottime=800000")
+            made.boot(THIRD)
+            made.await_service(USUAL, OLD)
+            yield made
+        finally:
+            for agent in made.running.values():
+                agent.kill()
+                agent.wait()
 
 
 @pytest.mark.parametrize("options", [[], ["--space", "clocks"]], ids=["default", "named"])
-def test_a_worker_keeps_its_clocks_and_its_key_space(uneven, folder, options):
-    done = uneven.job(master(JOB), *options, nodes="node3")
+@pytest.mark.parametrize("origin, host", [(USUAL, OLD), (OLD, USUAL)], ids=["older", "younger"])
+def test_a_worker_keeps_its_clocks_and_its_key_space(site, folder, origin, host, options):
+    job = site.command(origin, ["--spread", "worker", "--nodes", f"host{host}", *options], master("""
+        gate = libc.semget(0, 1, 0o600); clocks = [time.CLOCK_MONOTONIC, time.CLOCK_BOOTTIME]
+        before = [time.clock_gettime(each) for each in clocks]; out, into = pipe()
+        wait(start(f"semop({gate}, 1); os.write({into}, b'%a' % [time.clock_gettime(each) for each in {clocks}])"))
+        semop(gate, -1, 0o4000)
+        say([first < its < time.clock_gettime(each) for first, its, each in zip(before, eval(os.read(out, 99)), clocks)])
+    """))
+    done = run_checked([*in_network(site.network), *job], input="")
     assert (done.stdout, done.stderr, places(folder)) == ("[True, True]\n", "", ["away"])
 
 
-def test_it_keeps_them_on_a_younger_machine(uneven, folder):
-    done = on_node3(uneven, ["--spread", "worker", "--nodes", "node1"], master(JOB))
-    assert (done.stdout, done.stderr, places(folder)) == ("[True, True]\n", "", ["away"])
+def test_a_new_process_looks_new_from_both_machines(site):
+    for home, other in (USUAL, OLD), (OLD, USUAL):
+        with site.start_sleeper(home) as process:
+            pid = int(process.stdout.readline())
+            eventually(lambda: 0 < site.age(other, pid) < 600)
 
 
-def test_a_new_process_looks_new_from_the_older_machine(uneven):
-    with uneven.start(0, ["sh", "-c", "echo $$; read end"], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
-        assert int(on_node3(uneven, [], ["ps", "-o", "etimes=", "-p", int(process.stdout.readline())]).stdout) < 600
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: remote-start-time")
+def test_a_process_can_be_older_than_the_machine_that_looks_at_it(site):
+    with site.start_sleeper(USUAL) as process:
+        pid = int(process.stdout.readline())
+        eventually(lambda: site.age(USUAL, pid) >= 3)
+        site.boot(NEW, f"--boottime=-{int(time.clock_gettime(time.CLOCK_BOOTTIME))}")
+        site.await_service(NEW)
+        assert site.age(NEW, pid) > float(run_checked(site.command(NEW, [], ["cat", "/proc/uptime"])).stdout.split()[0])

@@ -137,7 +137,8 @@ JOBS = {
             libc.killpg(pid, SIGUSR1); say(wait(pid))
     """,
     "an_orphaned_group_is_not_left_stopped": """
-        pid = start_ready("ready(); sigwait([SIGRTMIN])", lambda: (os.setsid(), signal(SIGTSTP, SIG_DFL)))
+        os.setsid() if not os.fork() else os._exit(os.wait()[1])
+        pid = start_ready("ready(); sigwait([SIGRTMIN])", lambda: signal(SIGTSTP, SIG_DFL))
         os.kill(pid, SIGTSTP); os.kill(pid, SIGRTMIN)
         signal(SIGALRM, lambda *_: os.kill(pid, SIGKILL)); alarm(20); say(wait(pid))
     """,
@@ -173,12 +174,12 @@ def test_a_workers_worker_signals_it_between_writes(delayed, folder):
 
 def test_no_input_passes_a_signal_behind_those_of_a_workers_worker(delayed, folder):
     agree(delayed, folder, """
-        (out, into), (results, report) = pipe(), pipe(); pthread_sigmask(SIG_BLOCK, [SIGUSR1, SIGUSR2])
+        (out, into), (results, report) = pipe(), pipe(); numbers = range(40, 50); pthread_sigmask(SIG_BLOCK, [SIGUSR2, *numbers])
         inner = "ready()\\nwhile True: os.kill(os.getppid(), SIGUSR2)"
         pid = start_ready(f'''
         child = start_ready({inner!r}); ready()
-        for _ in range(60): os.read({out}, 1); had_it = SIGUSR1 in sigpending(); sigwait([SIGUSR1]); os.write({report}, b"%d" % had_it)
+        for _ in range(20): os.read({out}, 1); had_it = 49 in sigpending(); [sigwait([each]) for each in {numbers}]; os.write({report}, b"%d" % had_it)
         os.kill(child, SIGKILL); wait(child)''')
         handle = os.pidfd_open(pid)
-        say({pidfd_send_signal(handle, SIGUSR1) or os.write(into, b".") and os.read(results, 1) for _ in range(60)}, wait(pid))
+        say({[pidfd_send_signal(handle, each) for each in numbers] and os.write(into, b".") and os.read(results, 1) for _ in range(20)}, wait(pid))
     """, "--per-node", 1)

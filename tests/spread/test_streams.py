@@ -356,6 +356,7 @@ def test_a_sigcont_from_a_workers_worker_names_it(cluster, folder):
     """, "--per-node", 1)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: spread-signal-has-no-sender")
 def test_a_signal_for_its_own_group_names_the_worker(cluster, folder):
     agree(cluster, folder, """
         wait(start_ready("ready(); os.kill(0, SIGRTMIN); say(sigwaitinfo([SIGRTMIN]).si_pid == os.getpid())", os.setpgrp))

@@ -72,7 +72,8 @@ ProcessSnapshot read_snapshot(int process) {
   struct stat link{};
   os::must(fstat(process, &folder), kFailure);
   os::must(fstatat(process, kMirroredLinks[0], &link, AT_SYMLINK_NOFOLLOW), kFailure);
-  ProcessSnapshot snapshot{.uid = folder.st_uid, .gid = folder.st_gid, .links_uid = link.st_uid, .booted = time_of_boot()};
+  ProcessSnapshot snapshot{
+      .uid = folder.st_uid, .gid = folder.st_gid, .links_uid = link.st_uid, .booted = time_of_boot()};
   for (const char* name : kMirroredLinks) {
     std::string& target = snapshot.links.emplace_back(PATH_MAX, '\0');
     target.resize(std::max<ssize_t>(readlinkat(process, name, target.data(), target.size()), 0));
@@ -111,7 +112,9 @@ void write_snapshot(const fs::path& folder, const fs::path& draft, const Process
   make_folder(folder / warden::kOwnersFolder, snapshot.links_uid, 0, 0500);
   fs::remove(draft);
   for (size_t i = 0; i < std::size(kMirroredFiles); ++i) {
-    const std::string text = kMirroredFiles[i] == std::string_view("stat") ? with_own_birth(snapshot.files[i], snapshot.booted) : snapshot.files[i];
+    const std::string text = kMirroredFiles[i] == std::string_view("stat")
+                                 ? with_own_birth(snapshot.files[i], snapshot.booted)
+                                 : snapshot.files[i];
     const os::Fd file(os::must(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0), kFailure));
     if (os::must(write(file.get(), text.data(), text.size()), kFailure) != std::ssize(text))
       throw std::system_error(ENOSPC, std::generic_category());

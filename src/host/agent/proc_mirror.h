@@ -16,7 +16,7 @@ struct ProcessSnapshot {
   uint32_t gid = 0;
   uint32_t links_uid = 0;          // root if the process is not dumpable
   uint32_t birth = 0;              // tells it from another process with its pid
-  int64_t booted = 0;  // its machine's time of day then, in nanoseconds
+  int64_t booted = 0;              // its machine's time of day then, in nanoseconds
   std::vector<std::string> files;  // as in warden::kMirroredFiles
   std::vector<std::string> links;  // as in warden::kMirroredLinks; empty if it has none
 

@@ -210,7 +210,8 @@ class Server {
   // For a signal that someone else has sent. Calls `done` when deliver() would.
   void settle_signal(int32_t target, int32_t number, std::function<void()> done);
 
-  // Asks the sets whether the process has SEM_UNDO adjustments. So it has, if another process could make some.
+  // Asks the sets whether the process has SEM_UNDO adjustments. So it has, if another process could make
+  // some.
   void find_adjustments(int32_t pid, std::function<void(bool has_some)> done);
 
   // While the result lasts, a process may have this pid of another node's.

@@ -31,8 +31,8 @@ inline constexpr int kReadOutput = 4;
 // The value of a SIGCONT by which the agent wakes a stand-in whose worker runs again.
 inline constexpr int kOwnContinue = 0x6b73'636f;
 
-// A stand-in gets the first of these in place of its worker's death signal, or the second in place of SIGKILL.
-// Programs do not send them, since libc keeps them for itself.
+// A stand-in gets the first of these in place of its worker's death signal, or the second in place of
+// SIGKILL. Programs do not send them, since libc keeps them for itself.
 inline constexpr int kParentEnded = 32;
 inline constexpr int kParentEndedFatally = 33;
 
@@ -143,7 +143,8 @@ struct Launch {
   Clocks clocks;
 
   KS_FIELDS(plan, obstacle, rights, program, program_id, is_script, arguments, environment, folder, folder_id,
-            files, umask, persona, blocked, ignored, parent, group, session, witness, has_strict_saves, clocks)
+            files, umask, persona, blocked, ignored, parent, group, session, witness, has_strict_saves,
+            clocks)
 };
 
 // From the runner to its own agent, before the worker runs.
@@ -368,7 +369,8 @@ struct Heir {
 };
 
 // Between agents: a stand-in on the host is to send the Signal that is under way. That may be the worker's
-// own child, which first needs the answer to a call on a forwarded file. So nothing may wait for this signal but its sender.
+// own child, which first needs the answer to a call on a forwarded file. So nothing may wait for this signal
+// but its sender.
 struct Detoured {
   KS_NO_FIELDS
 };

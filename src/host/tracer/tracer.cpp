@@ -167,8 +167,8 @@ void Tracer::on_guests_call(const seccomp_notif& notice) {
     if (const std::optional<long> result = on_call(thread, call, address)) return answer(notice, result);
   }
   const bool is_runners_own = call.number == SYS_prctl && notice.data.args[5] == warden::mark_of(address);
-  const bool is_about_worker = Guest::is_about_process(call) && !is_runners_own &&
-                              first_thread(thread) == own_guest()->host_pid;
+  const bool is_about_worker =
+      Guest::is_about_process(call) && !is_runners_own && first_thread(thread) == own_guest()->host_pid;
   if (held.streams.none() && !is_about_worker) return answer(notice, std::nullopt);
   for (pollfd room{runner_, POLLOUT}; !os::send_packet(runner_, &held, sizeof held, {&listener_, 1});
        poll(&room, 1, -1)) {

@@ -91,8 +91,7 @@ Cgroups::Hold Cgroups::hold_for(pid_t runner, std::shared_ptr<const SpaceTags::T
   fs::path path = root_ / cgroup_of(runner) / control_.group_name.data();
   if (tag) path += fmt::format("-{}", tag->space.id);
   // Each guest must be able to end by itself.
-  if (runs_guest(runner))
-    path += fmt::format("-guest{}", runner);
+  if (runs_guest(runner)) path += fmt::format("-guest{}", runner);
   auto found = groups_.find(path);
   if (found == groups_.end()) found = groups_.emplace(path, make(path)).first;
   Group& group = *found->second;

@@ -33,8 +33,8 @@ class SpaceTags {
   // cannot make one.
   std::shared_ptr<const Tag> tag_for(const KeySpace& space);
 
-  // The same for a spread worker. If its runner has made a namespace with the origin's clocks, that becomes one
-  // more tag of the space.
+  // The same for a spread worker. If its runner has made a namespace with the origin's clocks, that becomes
+  // one more tag of the space.
   std::shared_ptr<const Tag> tag_for_guest(const KeySpace& space, pid_t runner);
 
   // NotFound if the thread has ended. Any other error's message is for its user.

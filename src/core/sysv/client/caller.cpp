@@ -584,9 +584,11 @@ void Caller::find_adjustments(UndoList list, std::function<void(bool)> done) {
   if (!may_have_adjustments(list)) return done(false);
   if (lists_.at(list).calls > 0) return done(true);
   const CallId id = ++last_id_;
-  gatherer_.gather(id, FindAdjustments{id, list}, lists_.at(list).shards, [done = std::move(done)](const auto& answers) {
-    done(std::ranges::any_of(answers, [](const Notice::Body& each) { return std::get<Done>(each).value != 0; }));
-  });
+  gatherer_.gather(id, FindAdjustments{id, list}, lists_.at(list).shards,
+                   [done = std::move(done)](const auto& answers) {
+                     done(std::ranges::any_of(
+                         answers, [](const Notice::Body& each) { return std::get<Done>(each).value != 0; }));
+                   });
 }
 
 void Caller::announce_end(UndoList list, int32_t pid, std::function<void()> done) {

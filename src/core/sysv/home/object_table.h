@@ -82,7 +82,8 @@ class ObjectTable {
   }
 
   bool has_adjustments(const Undo& undo) const {
-    return std::ranges::any_of(entries_, [&](const auto& each) { return !each.second.object.semaphores().adjusted(undo).empty(); });
+    return std::ranges::any_of(
+        entries_, [&](const auto& each) { return !each.second.object.semaphores().adjusted(undo).empty(); });
   }
 
   void hear(const Origin& from, const Recounted& answer, const StepContext& context) {

@@ -168,7 +168,8 @@ void Guests::deliver(const Key& key, const spread::Signal& signal) {
   };
   const Guest& guest = guests_.at(key);
   if (!guest.permit || signal.sender <= 0) return by_runner(nullptr);
-  if (signal.for_group || signal.number == SIGCONT || signal.is_death_signal) return context_.server.lend_pid(signal.sender, by_runner);
+  if (signal.for_group || signal.number == SIGCONT || signal.is_death_signal)
+    return context_.server.lend_pid(signal.sender, by_runner);
   const programs::Signal relayed{
       guest.pid,     signal.number, signal.queued, signal.queued ? signal.value : 0,
       signal.sender, guest.uid,     guest.uid};

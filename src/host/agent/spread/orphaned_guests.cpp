@@ -32,7 +32,8 @@ void OrphanedGuests::when_gone(int32_t target, std::function<void()> done) {
   entry->second.waiters.push_back(std::move(done));
   if (!is_new) return;
   for (const Origin& each : std::vector(possible_hosts_))
-    send_peer_message(node_, each.node, Subject::OrphanedGuests, encode(RoundMessage{ended, target, map.version}));
+    send_peer_message(node_, each.node, Subject::OrphanedGuests,
+                      encode(RoundMessage{ended, target, map.version}));
 }
 
 void OrphanedGuests::on_peer_message(NodeId from, const Bytes& peer_message) {
@@ -47,10 +48,14 @@ void OrphanedGuests::on_peer_message(NodeId from, const Bytes& peer_message) {
   }
   const auto answer = [this, from, asked = *message](bool has_others) {
     if (node_.map().find(from) == nullptr) return;
-    send_peer_message(node_, from, Subject::OrphanedGuests,
-                      encode(RoundMessage{.round = asked.round, .target = asked.target, .is_answer = true, .has_others = has_others}));
+    send_peer_message(
+        node_, from, Subject::OrphanedGuests,
+        encode(RoundMessage{
+            .round = asked.round, .target = asked.target, .is_answer = true, .has_others = has_others}));
   };
-  const auto look = [this, answer, target = message->target] { spreader_ ? spreader_->when_orphans_are_gone(target, answer) : answer(false); };
+  const auto look = [this, answer, target = message->target] {
+    spreader_ ? spreader_->when_orphans_are_gone(target, answer) : answer(false);
+  };
   !spreader_ || node_.map().version >= message->version ? look() : node_.council().when_map_is_current(look);
 }
 

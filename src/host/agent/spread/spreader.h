@@ -15,7 +15,9 @@ class Spreader final : os::Task {
   void on_peer_message(NodeId from, const Bytes& peer_message);
   void on_map_changed();
   void on_programs_killed() { guests_.fall_silent(); }
-  void when_orphans_are_gone(int32_t target, std::function<void(bool has_others)> done) { guests_.when_orphans_are_gone(target, std::move(done)); }
+  void when_orphans_are_gone(int32_t target, std::function<void(bool has_others)> done) {
+    guests_.when_orphans_are_gone(target, std::move(done));
+  }
 
   // Takes the place of on_peer_message on a node that does not serve.
   static void refuse(node::Node& node, NodeId from, const Bytes& peer_message);

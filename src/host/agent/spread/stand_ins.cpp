@@ -111,14 +111,16 @@ void StandIns::on_launch(Worker& worker, spread::Launch launch) {
   } catch (const std::exception& error) {
     return keep_here(worker, error.what());
   }
-  context_.server.find_adjustments(worker.who.subject.pid, [this, number = worker.number, alive = std::weak_ptr(alive_)](bool has_some) {
-    if (alive.expired()) return;
-    placer_.when_informed([=, this] {
-      const auto found = workers_.find(number);
-      if (found == workers_.end()) return;
-      has_some ? keep_here(found->second, "it has SEM_UNDO adjustments from before its exec") : place(found->second);
-    });
-  });
+  context_.server.find_adjustments(
+      worker.who.subject.pid, [this, number = worker.number, alive = std::weak_ptr(alive_)](bool has_some) {
+        if (alive.expired()) return;
+        placer_.when_informed([=, this] {
+          const auto found = workers_.find(number);
+          if (found == workers_.end()) return;
+          has_some ? keep_here(found->second, "it has SEM_UNDO adjustments from before its exec")
+                   : place(found->second);
+        });
+      });
 }
 
 void StandIns::vet(Worker& worker) {

@@ -71,7 +71,7 @@ class StandIns final : programs::ProcessObserver {
     std::deque<Pending> flushes;  // that the stand-in is to answer; some have been settled otherwise
     Time flush_by;
     std::deque<Delivery> deliveries;  // the first is under way
-    int detours = 0;  // see spread::Detoured
+    int detours = 0;                  // see spread::Detoured
     std::vector<Pending> after_detours;
     std::deque<std::function<void(int)>> kills;
     programs::ExitHold exit;

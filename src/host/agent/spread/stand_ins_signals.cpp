@@ -182,7 +182,8 @@ void StandIns::end_detour(Worker& worker, std::optional<spread::Signal> unsent) 
     deliver(worker, {unsent});
   }
   if (--worker.detours > 0) return;
-  for (Pending& pending : std::exchange(worker.after_detours, {})) deliver(worker, {.pending = std::move(pending)});
+  for (Pending& pending : std::exchange(worker.after_detours, {}))
+    deliver(worker, {.pending = std::move(pending)});
 }
 
 void StandIns::deliver(Worker& worker, Delivery delivery) {

@@ -13,8 +13,8 @@ namespace {
 
 using namespace std::string_literals;
 
-// Of launchers that do not name each start: MPICH's and Intel's, Open MPI's before 2.0, PBS's, LSF's, Flux's
-// and PALS's.
+// Of launchers that have no variable for each start: MPICH's and Intel's, Open MPI's before 2.0, PBS's,
+// LSF's, Flux's and PALS's.
 constexpr const char* kRankVariables[] = {"PMI_RANK",    "PMI_ID",        "OMPI_COMM_WORLD_RANK",
                                           "PBS_TASKNUM", "LSF_PM_TASKID", "FLUX_TASK_RANK",
                                           "PALS_RANKID"};
@@ -23,6 +23,14 @@ size_t hash_of_variables(std::initializer_list<const char*> names) {
   std::string values;
   for (const char* name : names) values.append(callers_variable(name)) += '\n';
   return std::hash<std::string>()(values);
+}
+
+// MPICH's mpiexec gives its own address to each of its daemons. 0 for any other launcher.
+size_t hash_of_control_port(pid_t launcher) {
+  const std::string option = "\0--control-port\0"s;
+  const std::string words = os::read_proc(launcher, "cmdline");
+  const size_t at = words.find(option);
+  return at == std::string::npos ? 0 : std::hash<std::string_view>()(&words[at + option.size()]);
 }
 
 size_t identify(pid_t launcher) {
@@ -34,7 +42,7 @@ size_t identify(pid_t launcher) {
   };
   if (sets("PMIX_NAMESPACE")) return hash_of_variables({"PMIX_NAMESPACE"});
   if (sets("SLURM_STEP_ID")) return hash_of_variables({"SLURM_JOB_ID", "SLURM_STEP_ID"});
-  if (std::ranges::any_of(kRankVariables, sets)) return 0;
+  if (std::ranges::any_of(kRankVariables, sets)) return hash_of_control_port(launcher);
   return tracer::offset_of_machine() + launcher;
 }
 

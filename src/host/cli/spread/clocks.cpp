@@ -39,12 +39,14 @@ void carry_clocks(const Clocks& origins) {
   std::string name;
   std::string wanted;
   for (int64_t seconds = 0, rest = 0; present >> name >> seconds >> rest;) {
-    rest += on_the_way + (name == "monotonic" ? origins.monotonic - own.monotonic : origins.since_boot - own.since_boot);
+    rest += on_the_way +
+            (name == "monotonic" ? origins.monotonic - own.monotonic : origins.since_boot - own.since_boot);
     const int64_t fraction = (rest % kSecond + kSecond) % kSecond;
     wanted += fmt::format("{} {} {}\n", name, seconds + (rest - fraction) / kSecond, fraction);
   }
   os::must(unshare(CLONE_NEWTIME), kFailure);
-  os::must(write(os::open_proc(getpid(), "timens_offsets", O_WRONLY).get(), wanted.data(), wanted.size()), kFailure);
+  os::must(write(os::open_proc(getpid(), "timens_offsets", O_WRONLY).get(), wanted.data(), wanted.size()),
+           kFailure);
 }
 
 }  // namespace keyspan::spread

@@ -7,7 +7,8 @@ namespace keyspan::spread {
 // The caller's own.
 Clocks read_clocks();
 
-// Unless they have those clocks already, gives the caller's later children a time namespace in which they go on.
+// Unless they have those clocks already, gives the caller's later children a time namespace in which they go
+// on.
 void carry_clocks(const Clocks& origins);
 
 }  // namespace keyspan::spread

@@ -11,14 +11,15 @@ namespace keyspan::spread {
 using tracer::Guest;
 
 HeldCalls::HeldCalls(const Launch& launch, Guest& guest, OriginCalls& origin, FileCalls& files,
-                     PipeCalls& pipes, std::optional<RemoteFiles>& remote_files, std::function<void(const HeldCall&)> serve_process)
+                     PipeCalls& pipes, std::optional<RemoteFiles>& remote_files,
+                     std::function<void(const HeldCall&)> serve_process)
     : launch_(launch),
       guest_(guest),
       origin_(origin),
       files_(files),
       pipes_(pipes),
       remote_files_(remote_files),
- serve_process_(std::move(serve_process)),
+      serve_process_(std::move(serve_process)),
       splices_(launch, guest, origin, std::bind_front(&HeldCalls::serve_on, this)),
       has_fast_pipes_(Plan::parse(launch.plan).value_or(Plan{}).fast_pipes) {}
 

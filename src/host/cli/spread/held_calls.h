@@ -12,7 +12,7 @@ class HeldCalls {
  public:
   HeldCalls(const Launch& launch, tracer::Guest& guest, OriginCalls& origin, FileCalls& files,
             PipeCalls& pipes, std::optional<RemoteFiles>& remote_files,
- std::function<void(const HeldCall&)> serve_process);
+            std::function<void(const HeldCall&)> serve_process);
 
   // Call it for each forwarded file, before the tracer starts.
   void add(uint32_t stream, tracer::Guest::File identity) const;

@@ -332,7 +332,8 @@ void RemoteFiles::describe(const fuse_in_header& header) {
 void RemoteFiles::identify(const fuse_in_header& header, std::span<const std::byte> body) {
   const std::string_view name = reinterpret_cast<const char*>(&body[sizeof(fuse_getxattr_in)]);
   if (name == kKeyAttribute && parse<fuse_getxattr_in>(body).size == sizeof(int64_t)) {
-    return void(origin_.ask(static_cast<pid_t>(header.pid), {.verb = Verb::Key, .descriptor = any_descriptor(header.nodeid)},
+    return void(origin_.ask(static_cast<pid_t>(header.pid),
+                            {.verb = Verb::Key, .descriptor = any_descriptor(header.nodeid)},
                             [=, this](const FileAnswer& got) { answer(header.unique, got.result); }));
   }
   if (name != kIdentityAttribute || parse<fuse_getxattr_in>(body).size != sizeof(FileIdentity))

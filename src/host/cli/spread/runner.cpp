@@ -5,6 +5,8 @@
 #include <grp.h>
 #include <linux/sched.h>
 #include <sched.h>
+#include <sys/eventfd.h>
+#include <sys/prctl.h>
 #include <sys/ptrace.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
@@ -17,13 +19,13 @@
 #include "abi/spread_marks.h"
 #include "cli/spread/clocks.h"
 #include "cli/spread/death_signal.h"
-#include "cli/spread/relay.h"
 #include "cli/spread/held_calls.h"
 #include "cli/spread/parts.h"
 #include "cli/spread/poller.h"
 #include "cli/spread/remote_files.h"
 #include "os/pidfd.h"
 #include "os/proc.h"
+#include "os/spare_pids.h"
 #include "shim/runtime/kernel.h"
 #include "tracer/guest.h"
 
@@ -91,6 +93,24 @@ pid_t make_group() {
   return leader;
 }
 
+// Has a relay send it, so that it names its sender; see abi/relay_mark.h. The relay can name `group` only by
+// joining it. Gives nothing if the pid is in use on this node.
+std::optional<int> send_as(pid_t sender, uid_t user, pid_t group, pid_t target, int signal) {
+  const os::Fd go(eventfd(0, EFD_CLOEXEC));
+  const long relay = os::clone_with_pid(
+      {}, sender, [](clone_args& child) { return shim::raw(SYS_clone3, &child, sizeof child); });
+  if (relay < 0) return std::nullopt;
+  if (eventfd_t count = 0; relay == 0) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    const bool is_sent = eventfd_read(go.get(), &count) == 0 && act_as(user) && kill(target, signal) == 0;
+    _exit(is_sent ? 0 : errno);
+  }
+  target > 0 || setpgid(relay, group) == 0 ? eventfd_write(go.get(), 1) : kill(relay, SIGKILL);
+  int status = 0;
+  while (waitpid(relay, &status, __WALL | WUNTRACED) > 0 && WIFSTOPPED(status)) kill(relay, SIGCONT);
+  return WIFEXITED(status) ? std::optional(WEXITSTATUS(status)) : std::nullopt;
+}
+
 void make_mark(const fs::path& mark) {
   os::must(os::Fd(creat(mark.c_str(), 0444)).get(), "cannot write in the run directory");
 }
@@ -131,7 +151,13 @@ class Runner {
   PipeCalls pipe_calls_{launch_, origin_, pipes_, copier_};
   FileCalls file_calls_{origin_, copier_};
   std::optional<RemoteFiles> files_;
-  HeldCalls held_calls_{launch_, guest_, origin_, file_calls_, pipe_calls_, files_, std::bind_front(&Runner::serve_process, this)};
+  HeldCalls held_calls_{launch_,
+                        guest_,
+                        origin_,
+                        file_calls_,
+                        pipe_calls_,
+                        files_,
+                        std::bind_front(&Runner::serve_process, this)};
   DeathSignal death_signal_{origin_};
   bool has_tracer_ = true;
   enter::Admission admission_;
@@ -352,7 +378,10 @@ int Runner::send_signal(Signal signal) const {
   // Once the worker has ended, its id may come to be a stranger's.
   if (status_ && !signal.for_group && (!signal.for_new_group || members_of(worker_).empty())) return ESRCH;
   if (signal.sender > 0 && !status_ && !signal.queued) {
-    if (const auto error = relay(signal, launch_.rights, guest_.group.here)) return *error;
+    const pid_t in_node = signal.for_group ? 0 : launch_.rights.pid;
+    if (const auto error =
+            send_as(signal.sender, launch_.rights.uid, guest_.group.here, in_node, signal.number))
+      return *error;
   }
   if (!act_as(launch_.rights.uid)) return errno;
   const sigval value{.sival_ptr = reinterpret_cast<void*>(signal.value)};

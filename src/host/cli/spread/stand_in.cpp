@@ -309,15 +309,16 @@ void StandIn::on_started() {
 // No one knows the heir's pid.
 bool StandIn::is_for_group(const signalfd_siginfo& info) const {
   if (is_heir_) return !is_for_own_write(info);
-  return (info.ssi_code == SI_USER || info.ssi_code == SI_KERNEL) &&
-         witness_ && witness_->take(static_cast<int>(info.ssi_signo));
+  return (info.ssi_code == SI_USER || info.ssi_code == SI_KERNEL) && witness_ &&
+         witness_->take(static_cast<int>(info.ssi_signo));
 }
 
 void StandIn::pass_signals_on() {
   for (signalfd_siginfo info{}; read(signals_.get(), &info, sizeof info) > 0;) {
     const bool queued = info.ssi_code == SI_QUEUE;
     const bool for_group = is_for_group(info);
-    const bool is_death_signal = !for_group && !queued && std::cmp_equal(info.ssi_signo, mark_of_parents_end());
+    const bool is_death_signal =
+        !for_group && !queued && std::cmp_equal(info.ssi_signo, mark_of_parents_end());
     const int number = is_death_signal ? death_signal_ : static_cast<int>(info.ssi_signo);
     const bool is_own = is_for_own_write(info) && !for_group;
     if (is_own || (number == SIGCONT && queued && info.ssi_int == kOwnContinue)) continue;
@@ -327,7 +328,12 @@ void StandIn::pass_signals_on() {
     }
     if (number == SIGTSTP || number == SIGTTIN || number == SIGTTOU) is_stop_for_group_ = for_group;
     is_urged_ |= status_ && (number == SIGTERM || number == SIGINT || number == SIGHUP);
-    channel_.send(Signal{.number = number, .for_group = for_group, .sender = static_cast<int32_t>(info.ssi_pid), .queued = queued, .value = info.ssi_ptr, .is_death_signal = is_death_signal});
+    channel_.send(Signal{.number = number,
+                         .for_group = for_group,
+                         .sender = static_cast<int32_t>(info.ssi_pid),
+                         .queued = queued,
+                         .value = info.ssi_ptr,
+                         .is_death_signal = is_death_signal});
   }
   for (; flushes_due_ > 0; --flushes_due_) channel_.send(Flush{});
 }

@@ -150,8 +150,8 @@ std::optional<Value> attribute_behind(const FileName& name, uint64_t inode, cons
   const long file = has_path ? marked(SYS_openat, name.folder, name.path, O_PATH | O_CLOEXEC) : name.folder;
   if (failed(file)) return std::nullopt;
   Value real{};
-  const long size = marked(SYS_getxattr, NumberedPath("/proc/thread-self/fd/", file).text,
-                           attribute, &real, sizeof real);
+  const long size =
+      marked(SYS_getxattr, NumberedPath("/proc/thread-self/fd/", file).text, attribute, &real, sizeof real);
   if (has_path) raw(SYS_close, file);
   return size == sizeof real ? std::optional(real) : std::nullopt;
 }

@@ -78,8 +78,10 @@ long join_group(pid_t pid, pid_t group) {
   if ((is_outside_id(group) || may_have_spread()) && marked(SYS_getpgid, pid) == 0 &&
       outside_id(Circle::Group, pid) == group)
     return 0;
-  // Its children cannot come along, and only one group can have the terminal. So nothing changes, as on Linux.
-  if (leads && has_children() && outside_group_led_by(0) && !failed(outside_id(Circle::Foreground, 0))) return 0;
+  // Its children cannot come along, and only one group can have the terminal. So nothing changes, as on
+  // Linux.
+  if (leads && has_children() && outside_group_led_by(0) && !failed(outside_id(Circle::Foreground, 0)))
+    return 0;
   const std::optional<int> terminal = leads ? terminal_held_by(0) : std::nullopt;
   const long result = marked(SYS_setpgid, pid, group);
   if (result == 0 && terminal) {
