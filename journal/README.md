@@ -769,3 +769,16 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A spread worker that wrote from a mapping of its input hung for ever](bugs/spread-mapped-input-deadlocks.md)
 - [A leader whose TCP was blocked could not fail a crashed node over](bugs/udp-only-leader-stays.md)
 - [Claimed messages' answers were stuck behind a large offer](bugs/mixed-burst-loses-messages.md)
+- [A spread worker's death signal killed its children, or came wrongly](bugs/death-signal-differs.md)
+- [A master's `setpgid(0, 0)` took the terminal from its earlier children](bugs/early-child-loses-terminal.md)
+- [The ranks of every MPICH job had one parent](bugs/one-parent-for-mpich-jobs.md)
+- [One unreaped orphan held up every `kill` for a crashed node's pids](bugs/orphan-holds-every-kill.md)
+- [Another node's process had the wrong age](bugs/remote-start-time.md)
+- [A worker that had given its lock back was not spread](bugs/spread-balanced-undo-stays.md)
+- [A worker's monotonic clock jumped at a spread `exec`](bugs/spread-clock-jumps.md)
+- [`ftok` of a forwarded file gave another key](bugs/spread-ftok-of-stdin-differs.md)
+- [Input overtook a signal while a spread worker's own worker signalled it](bugs/spread-input-overtakes-signal.md)
+- [A SIGKILL for a spread worker's old group ended it after `setsid`](bugs/spread-old-group-kills.md)
+- [`ps -p` listed a spread worker twice on its own node](bugs/spread-ps-lists-twice.md)
+- [A spread worker sees no sender in some signals from its own node](bugs/spread-signal-has-no-sender.md)
+- [SIGTSTP stopped a spread worker in an orphaned group for good](bugs/spread-tstp-stops-orphan.md)
