@@ -10,7 +10,7 @@ A model tester found this in 0.6.0.
 
 **Test.** tests/clients/test_snapshot_transfers.py, with one buffer and with 16. Without the fix both fail after 50 s.
 
-**Cost.** Nothing for a snapshot that succeeds at its first try. Beside direct reads that try is still lost. The longest pause was 0.8 to 1.6 s, on overloaded cores.
+**Cost.** Nothing for a snapshot that succeeds at its first try. Beside direct reads that try is still lost. The longest pause was 0.8 to 1.6 s, on overloaded cores. Nine processes that each kept four asynchronous reads open were saved three times of three, with pauses of up to 3.2 s.
 
 | Another way | Why not |
 |---|---|
