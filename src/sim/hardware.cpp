@@ -36,8 +36,8 @@ void Disk::write(council::Storage::Mode mode, Records records, std::function<voi
   KS_CHECK(!std::exchange(writing_, true));
   mode_ = mode;
   pending_ = std::move(records);
-  const Duration delay =
-      sim_.random().percent(2) ? sim_.random().spread(10ms, 500ms) : sim_.random().spread(50us, 5ms);
+  const Duration delay = sim_.random().percent(2) && stalls_ ? sim_.random().spread(10ms, 500ms)
+                                                             : sim_.random().spread(50us, 5ms);
   sim_.after(delay, [this, write = ++writes_, done = std::move(done)] {
     if (!writing_ || write != writes_) return;
     writing_ = false;

@@ -45,6 +45,7 @@ class Disk {
   void interrupt();
 
   void set_full(bool full) { full_ = full; }
+  void never_stall() { stalls_ = false; }
   void wipe() { records_.clear(); }
   void restore(Records records) { records_ = std::move(records); }
   void roll_back() { records_ = backup_; }
@@ -56,6 +57,7 @@ class Disk {
   Records records_;
   Records backup_;  // the records at some earlier time
   bool full_ = false;
+  bool stalls_ = true;
 
   uint64_t writes_ = 0;
   bool writing_ = false;

@@ -255,6 +255,8 @@ void crowd_after_set_up_moves_nothing(Simulation& sim) {
 // From the seal: the copy and its answer, the request to the council, its commit, and the new map.
 void move_stalls_one_call_briefly(Simulation& sim) {
   Course s(sim);
+  // A wait for the voters' disks would count as hops.
+  for (const int machine : s.cluster.everyone()) s.cluster.hardware(machine).disk.never_stall();
   Process& caller = s.spawn(9);
   const int32_t set = s.make_away_from({&caller}, sysv::Kind::Set);
   std::vector<int64_t> hops;
