@@ -782,3 +782,4 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [`ps -p` listed a spread worker twice on its own node](bugs/spread-ps-lists-twice.md)
 - [A spread worker sees no sender in some signals from its own node](bugs/spread-signal-has-no-sender.md)
 - [SIGTSTP stopped a spread worker in an orphaned group for good](bugs/spread-tstp-stops-orphan.md)
+- [A count of hops failed for one seed in 250](bugs/hop-count-met-a-slow-disk.md)
