@@ -13,3 +13,4 @@
 **Wrong guess.** The kernel answers a read past the size that it remembers without asking. A store of no bytes does not move that size, so the runner stores some far beyond the end.
 
 **What is left.** A request on a forwarded pipe gives EINVAL. That now includes writes, which came late before.
+We did not build a plain read followed by a dummy request for its event: if the kernel's ring is full, that request fails after the bytes have moved.

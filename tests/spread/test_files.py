@@ -25,17 +25,18 @@ def mounted(place, store, source, *prefix):
             client.kill()
 
 
-def test_a_holder_that_cannot_be_seen_shares_the_offset(cluster, folder):
+@pytest.mark.parametrize("mode, options", [("O_WRONLY", []), ("O_RDWR", ["--loose-files"])])
+def test_a_holder_that_cannot_be_seen_shares_the_offset(cluster, folder, mode, options):
     """The other copy is on its way through a socket."""
-    agree(cluster, folder, """
+    agree(cluster, folder, f"""
         import socket
         ours, theirs = socket.socketpair()
-        for number, mode, code in ((1, os.O_WRONLY | os.O_CREAT, "say('result')"), (9, os.O_WRONLY, "os.write(9, b'RE')"), (0, 0, "say(os.read(0, 4))")):
+        for number, mode, code in ((1, os.O_WRONLY | os.O_CREAT, "say('result')"), (9, os.{mode}, "os.write(9, b'RE')"), (0, 0, "say(os.read(0, 4))")):
             def prepare():
                 file = os.open("log", mode); socket.send_fds(ours, [b"."], [file]); os.dup2(file, number)
             wait(start(code, prepare))
             say(os.lseek(socket.recv_fds(theirs, 1, 1)[1][0], 0, 1)); os.closerange(theirs.fileno() + 1, 99)
-    """)
+    """, *options)
 
 
 def test_a_workers_own_file_takes_the_usual_calls(cluster, folder):
@@ -256,4 +257,31 @@ def test_ftok_gives_a_forwarded_file_its_real_key(cluster, folder):
     agree(cluster, folder, """
         open("data", "w").close()
         wait(start(f"say(libc.ftok(b'/dev/stdin', 200) == {libc.ftok(b'data', 200)})", lambda: os.dup2(os.open("data", 0), 0)))
+    """)
+
+
+def test_a_loose_file_takes_the_usual_calls(cluster, folder):
+    agree(cluster, folder, """
+        with open("data", "wb") as file: file.write(bytes(range(250)) * 40)
+        wait(start('''
+        import mmap
+        say(os.read(9, 3), mmap.mmap(9, 0, mmap.MAP_PRIVATE)[5000:5003], os.read(9, 3))
+        say(libc.fallocate(9, 0, 0, 20000), os.fchmod(9, 0o604), os.utime(9, ns=(5, 7)))
+        ''', lambda: os.dup2(os.open("data", os.O_RDWR), 9)))
+        file = os.stat("data"); say(file.st_size, file.st_mode, file.st_mtime_ns); os.remove("data")
+    """, "--loose-files")
+
+
+def test_a_lock_on_a_loose_file_outlasts_the_worker_that_took_it(cluster, folder):
+    agree(cluster, folder, """
+        os.dup2(os.open("lock", os.O_WRONLY | os.O_CREAT), 9)
+        say(wait(start("say(libc.flock(9, 2))")), libc.flock(os.open("lock", 0), 2 | 4))
+    """, "--loose-files")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: spread-record-locks-differ")
+def test_a_workers_record_lock_on_its_log_is_its_own(cluster, folder):
+    agree(cluster, folder, """
+        log = os.open("log", os.O_WRONLY | os.O_CREAT)
+        wait(start("say(libc.lockf(9, 2, 0), libc.lockf(os.open('log', os.O_WRONLY), 2, 0))", lambda: os.dup2(log, 9)))
     """)

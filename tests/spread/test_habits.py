@@ -268,13 +268,13 @@ def test_a_worker_that_is_killed_as_it_is_diverted_says_nothing(cluster, folder)
     assert (done.stdout, done.stderr) == ("9\n" * 100, "")
 
 
-def test_workers_may_have_their_own_offsets(cluster, folder):
+def test_workers_with_loose_files_share_an_offset(cluster, folder):
     (folder / "data").write_text("0123456789")
     done = cluster.job(master("""
         os.dup2(os.open("data", os.O_RDONLY), 9); os.read(9, 3)
         for _ in range(2): wait(start("say(os.read(9, 2))"))
     """), "--loose-files")
-    assert (done.stdout, places(folder)) == ("b'34'\n" * 2, ["away"] * 2)
+    assert (done.stdout, places(folder)) == ("b'34'\nb'56'\n", ["away"] * 2)
 
 
 def test_a_terminal_is_forwarded_both_ways(cluster, folder):

@@ -139,7 +139,7 @@ JOBS = {
     "an_orphaned_group_is_not_left_stopped": """
         os.setsid() if not os.fork() else os._exit(os.wait()[1])
         pid = start_ready("ready(); sigwait([SIGRTMIN])", lambda: signal(SIGTSTP, SIG_DFL))
-        os.kill(pid, SIGTSTP); os.kill(pid, SIGRTMIN)
+        time.sleep(.1); os.kill(pid, SIGTSTP); time.sleep(.1); os.kill(pid, SIGRTMIN)
         signal(SIGALRM, lambda *_: os.kill(pid, SIGKILL)); alarm(20); say(wait(pid))
     """,
 }

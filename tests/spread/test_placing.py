@@ -307,7 +307,6 @@ def test_a_worker_that_has_used_undo_stays_only_if_an_adjustment_is_left(cluster
     assert (places(folder), "SEM_UNDO" in done.stderr) == ([place], place == "home")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: spread-runs-replaced-program")
 def test_a_worker_that_stays_runs_its_own_file_while_another_keeps_taking_its_path(cluster, folder):
     done = cluster.job(master("""
         os.system("mkdir bin; cp /bin/true bin/worker; cp /bin/false bin/other"); statuses = set()
@@ -319,3 +318,12 @@ def test_a_worker_that_stays_runs_its_own_file_while_another_keeps_taking_its_pa
         say(statuses)
     """), nodes="node0")
     assert done.stdout == "{0}\n"
+
+
+def test_a_search_for_a_workers_children_says_that_it_misses_them(cluster, folder):
+    done = cluster.job(master("""
+        pid = start_ready("ready(); pause()")
+        for parent in (os.getpid(), pid): os.system(f"pgrep -P {parent} 2>&1 | grep -c missed")
+        os.kill(pid, SIGKILL); wait(pid)
+    """))
+    assert done.stdout == "0\n1\n"

@@ -61,9 +61,8 @@ struct ProgramId {
 struct OpenFile {
   enum class Way : uint8_t {
     Reopen,
-    File,       // a regular one, which is forwarded
-    LooseFile,  // the same, unless it can be opened again
-    Output,     // these two are pipes, terminals or sockets
+    File,    // a regular one, which is forwarded
+    Output,  // these two are pipes, terminals or sockets
     Input,
   };
 
@@ -78,7 +77,7 @@ struct OpenFile {
   int64_t offset = 0;
 
   bool is_input() const { return way == Way::Input; }
-  bool is_regular() const { return way == Way::File || way == Way::LooseFile; }
+  bool is_regular() const { return way == Way::File; }
   KS_FIELDS(way, descriptors, flags, is_standard_error, is_terminal, path, id, device, offset)
 };
 

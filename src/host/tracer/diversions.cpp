@@ -87,6 +87,12 @@ fs::path executed_path(pid_t process) {
   return fs::read_symlink(fmt::format("/proc/{}/exe", process), ended);
 }
 
+uint64_t count_arguments(pid_t process) {
+  uint64_t count = 0;
+  peek(process, Stat(process).number(Stat::StackStart), &count, sizeof count);
+  return count;
+}
+
 }  // namespace
 
 // A process that was given an empty environment still belongs to its ancestors' job.
@@ -111,11 +117,41 @@ bool Diversions::is_first_time(pid_t process, uint64_t birth) {
     std::erase_if(placed_, [](const auto& entry) { return kill(entry.first, 0) != 0; });
     prune_at_ = 2 * placed_.size() + 64;
   }
-  return std::exchange(placed_[process], birth) != birth;
+  return std::exchange(placed_[process].birth, birth) != birth;
+}
+
+void Diversions::keep_program(pid_t process, int descriptor) {
+  const auto found = placed_.find(process);
+  if (found == placed_.end()) return;
+  found->second.program = copy_descriptor(process, descriptor);
+  found->second.argument_count = count_arguments(process);
+}
+
+void Diversions::drop_program(pid_t process) {
+  if (const auto found = placed_.find(process); found != placed_.end()) found->second.program = {};
+}
+
+// A script has one more argument, so that one is left alone.
+bool Diversions::undo_replacement(const seccomp_notif& notice) {
+  const pid_t process = notice.pid;
+  const auto found = placed_.find(process);
+  if (found == placed_.end() || !found->second.program) return false;
+  const os::Fd& wanted = found->second.program;
+  const os::Fd running = os::open_proc(process, "exe", O_PATH);
+  const Stat stat(process);
+  if (identity_of(getpid(), running.get()) == identity_of(getpid(), wanted.get()) ||
+      stat.number(Stat::Birth) != found->second.birth ||
+      count_arguments(process) != found->second.argument_count)
+    return false;
+  Diversion diversion{.arguments = stat.number(Stat::StackStart) + sizeof(long)};
+  if (seize(notice, diversion, wanted) != nullptr) return false;
+  open_[process] = std::move(diversion);
+  return true;
 }
 
 bool Diversions::begin(const seccomp_notif& notice) {
   const pid_t process = notice.pid;
+  if (undo_replacement(notice)) return true;
   const std::optional<std::string> text = plan_of(process);
   const std::optional<spread::Plan> plan = text ? spread::Plan::parse(*text) : std::nullopt;
   if (!plan) return false;
@@ -127,7 +163,7 @@ bool Diversions::begin(const seccomp_notif& notice) {
     return false;
   Diversion diversion{
       .arguments = stat.number(Stat::StackStart) + sizeof(long), .plan = *text, .program = program};
-  if (const char* obstacle = seize(notice, diversion)) {
+  if (const char* obstacle = seize(notice, diversion, stand_in_)) {
     if (ioctl(listener_, SECCOMP_IOCTL_NOTIF_ID_VALID, &notice.id) != 0) return false;  // it has been killed
     os::tell(os::Fd(os::open_pidfd(process)).get(),
              fmt::format("{:?} {}{}", diversion.program, spread::kStays, obstacle), os::IfFull::Drop);
@@ -138,7 +174,7 @@ bool Diversions::begin(const seccomp_notif& notice) {
 }
 
 // Returns what is in the way, or null.
-const char* Diversions::seize(const seccomp_notif& notice, Diversion& diversion) {
+const char* Diversions::seize(const seccomp_notif& notice, Diversion& diversion, const os::Fd& file) {
   const pid_t process = notice.pid;
   std::error_code failure;
   if (os::auxiliary_value(process, AT_SECURE) != 0) return "it gains privileges as it starts";
@@ -150,9 +186,9 @@ const char* Diversions::seize(const seccomp_notif& notice, Diversion& diversion)
     stand_in_ = os::Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   }
   seccomp_notif_addfd gift{
-      .id = notice.id, .srcfd = static_cast<uint32_t>(stand_in_.get()), .newfd_flags = O_CLOEXEC};
-  diversion.stand_in = ioctl(listener_, SECCOMP_IOCTL_NOTIF_ADDFD, &gift);
-  if (diversion.stand_in < 0) return "keyspan-spread cannot be opened for it";
+      .id = notice.id, .srcfd = static_cast<uint32_t>(file.get()), .newfd_flags = O_CLOEXEC};
+  diversion.file = ioctl(listener_, SECCOMP_IOCTL_NOTIF_ADDFD, &gift);
+  if (diversion.file < 0) return "keyspan-spread cannot be opened for it";
   if (ptrace(PTRACE_SEIZE, process, 0, PTRACE_O_TRACESYSGOOD | PTRACE_O_TRACEEXEC | PTRACE_O_EXITKILL) != 0)
     return "it is under a debugger";
   ptrace(PTRACE_INTERRUPT, process, 0, 0);
@@ -163,6 +199,13 @@ const char* Diversions::seize(const seccomp_notif& notice, Diversion& diversion)
 bool Diversions::set_up_open(pid_t process, Diversion& diversion) {
   if (ptrace(PTRACE_GETREGS, process, 0, &diversion.saved.emplace()) != 0) return false;
   Injection call(process, *diversion.saved);
+  if (diversion.plan.empty()) {  // it needs only the exec
+    diversion.stops = 2;
+    const uint64_t count = count_arguments(process);
+    return call.set_up(SYS_execveat,
+                       {static_cast<uint64_t>(diversion.file), call.push(""), diversion.arguments,
+                        diversion.arguments + (count + 1) * sizeof(long), AT_EMPTY_PATH});
+  }
   return call.set_up(SYS_open, {call.push("/proc/self/exe"), O_PATH});
 }
 
@@ -188,7 +231,7 @@ bool Diversions::set_up_exec(pid_t process, const Diversion& diversion) {
       variables.back() = call.push(kStandInMark + text);
   }
   return call.set_up(SYS_execveat,
-                     {static_cast<uint64_t>(diversion.stand_in), call.push(""), diversion.arguments,
+                     {static_cast<uint64_t>(diversion.file), call.push(""), diversion.arguments,
                       call.push(variables.data(), variables.size() * sizeof(long)), AT_EMPTY_PATH});
 }
 

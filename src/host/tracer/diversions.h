@@ -26,22 +26,34 @@ class Diversions {
   // True if the process is now being diverted. The notice must be answered either way.
   bool begin(const seccomp_notif& notice);
 
+  // A stand-in is about to run this file of its own by its path. If the path has changed by then, the process
+  // is diverted to the file.
+  void keep_program(pid_t process, int descriptor);
+  void drop_program(pid_t process);
+
   // Takes what waitpid has given, unless the thread is none of its own.
   bool on_status(pid_t thread, int status);
 
  private:
   struct Diversion {
-    int stand_in = -1;  // a descriptor of the process's
+    int file = -1;  // to execute, as a descriptor of the process's
     uint64_t arguments = 0;
-    std::string plan;
+    std::string plan;  // empty if the file is the worker's own
     std::string program;
     std::optional<user_regs_struct> saved;  // once the first call is set up
     int stops = 0;                          // at the two calls: an open, and then the exec
   };
 
+  struct Placed {
+    uint64_t birth = 0;
+    os::Fd program;  // see keep_program
+    uint64_t argument_count = 0;
+  };
+
+  bool undo_replacement(const seccomp_notif& notice);
   std::optional<std::string> plan_of(pid_t process);
   bool is_first_time(pid_t process, uint64_t birth);
-  const char* seize(const seccomp_notif& notice, Diversion& diversion);
+  const char* seize(const seccomp_notif& notice, Diversion& diversion, const os::Fd& file);
   static bool set_up_open(pid_t process, Diversion& diversion);
   static bool set_up_exec(pid_t process, const Diversion& diversion);
   static bool advance(pid_t process, Diversion& diversion);
@@ -50,7 +62,7 @@ class Diversions {
   os::Fd stand_in_;
   bool has_seen_plan_ = false;
   std::map<pid_t, Diversion> open_;
-  std::map<pid_t, uint64_t> placed_;  // with their times of birth
+  std::map<pid_t, Placed> placed_;
   size_t prune_at_ = 0;
 };
 

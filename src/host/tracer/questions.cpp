@@ -43,6 +43,8 @@ long answer_to(pid_t thread, shim::Question question, size_t index) {
       return warden::has_own_filter(thread) ? 0 : 1;
     case shim::Question::InheritsStrictSaves:
       return inherits_strict_saves(thread) ? 1 : 0;
+    case shim::Question::KeepProgram:
+      break;
     case shim::Question::Variable:
       if (index < std::size(shim::kAskedVariables))
         return start_of(variable_of(thread, shim::kAskedVariables[index]));

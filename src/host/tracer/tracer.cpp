@@ -136,11 +136,15 @@ void Tracer::on_notification() {
     on_32_bit_call(notice);
   } else if (data.nr == SYS_arch_prctl) {
     if (!tracees_.contains(thread) && !diversions_.begin(notice)) on_start(thread, data.instruction_pointer);
+    diversions_.drop_program(thread);
     answer(notice, std::nullopt);
   } else if (data.nr == shim::kInspectCall) {
     inspect(notice);
   } else if (data.nr == SYS_futex && static_cast<int>(data.args[1]) == FUTEX_WAKE_PRIVATE) {
-    answer(notice, answer_to(thread, static_cast<shim::Question>(data.args[3]), data.args[4]));
+    const auto question = static_cast<shim::Question>(data.args[3]);
+    if (question == shim::Question::KeepProgram)
+      diversions_.keep_program(thread, static_cast<int>(data.args[4]));
+    answer(notice, answer_to(thread, question, data.args[4]));
   } else if (data.nr == shim::kOutsideIdCall) {
     answer(notice, outside_id(thread, static_cast<shim::Circle>(data.args[0]), data.args[1]));
   } else if (data.nr == SYS_getppid && data.args[0] == shim::kAskForOutsideParent) {

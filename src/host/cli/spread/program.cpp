@@ -6,7 +6,9 @@
 #include <fstream>
 
 #include "cli/spread/parts.h"
+#include "os/proc.h"
 #include "shim/runtime/kernel.h"
+#include "shim/runtime/questions.h"
 #include "spread/channel.h"
 
 namespace keyspan::spread {
@@ -59,6 +61,8 @@ void Program::describe(Launch& launch) const {
 // Only an exec by the path gives the process its name and AT_EXECFN.
 void Program::run_here() const {
   if (char** const scripts = script_arguments(*this)) execve(path, scripts, environment);
+  const os::Fd readable = os::open_proc(getpid(), "fd/" + std::to_string(file.get()));
+  shim::ask_tracer(shim::Question::KeepProgram, readable.get());
   if (is_at_its_path(*this)) execve(path, arguments, environment);
   fexecve(file.get(), arguments, environment);
 }

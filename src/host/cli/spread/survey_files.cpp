@@ -96,16 +96,15 @@ bool is_standard_output(const OpenFile& file) {
   return std::ranges::any_of(file.descriptors, [](int number) { return number == 1 || number == 2; });
 }
 
-// Nothing can prove that no other process has the same offset. So a regular file is opened again only on the
-// user's word, and only under the same kernel, since two machines' caches overwrite each other.
+// A regular file is forwarded, since one that is opened again has another offset, other locks and perhaps
+// another machine's cache.
 Way way_of_file(const OpenFile& file, const struct stat& status, const Plan& plan) {
   const int number = file.descriptors[0];
   const int mode = file.flags & O_ACCMODE;
   if (os::read_proc(getpid(), fmt::format("fdinfo/{}", number)).find("\nlock:") != std::string::npos)
     refuse(file, "a locked file");
-  const bool is_log = (is_standard_output(file) && number != 0 && mode != O_RDONLY) ||
-                      (mode == O_WRONLY && (file.flags & O_APPEND) != 0);
-  if (is_log || (mode == O_WRONLY && !plan.loose_files)) return Way::File;
+  const bool is_log = is_standard_output(file) && number != 0 && mode != O_RDONLY;
+  if (is_log || mode == O_WRONLY) return Way::File;
   // These may be meant as shared memory, which a forwarded file cannot be.
   if (status.st_nlink == 0) refuse(file, "a file that has no name");
   if ((file.flags & O_PATH) != 0 || file.path.starts_with("/dev/shm/")) return Way::Reopen;
@@ -120,8 +119,7 @@ Way way_of_file(const OpenFile& file, const struct stat& status, const Plan& pla
            fmt::format("{:?}, whose offset it shares with another process. If it need not, add --loose-files",
                        file.path));
   }
-  if (S_ISDIR(status.st_mode)) return Way::Reopen;
-  return plan.loose_files && !file.id.is_on_network ? Way::LooseFile : Way::File;
+  return S_ISDIR(status.st_mode) ? Way::Reopen : Way::File;
 }
 
 Way way_of_pipe(const OpenFile& file) {

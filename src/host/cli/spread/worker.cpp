@@ -72,12 +72,8 @@ void find_folder_and_program(const Launch& launch) {
 }
 
 os::Fd open_file(const OpenFile& file, uint32_t stream, os::Fd pipe, int remote_files) {
-  // Root may have opened it for a job that then changed its user.
   const int mode = file.flags & O_ACCMODE;
-  const int rights = (mode != O_WRONLY ? R_OK : 0) | (mode != O_RDONLY ? W_OK : 0);
-  const bool reopens =
-      file.way == Way::Reopen || (file.way == Way::LooseFile && access(file.path.c_str(), rights) == 0);
-  if (reopens && is_at(file.path, file.id)) {
+  if (file.way == Way::Reopen && is_at(file.path, file.id)) {
     const int flags = (file.flags & ~(O_CREAT | O_TRUNC)) | O_CLOEXEC | O_NOCTTY;
     os::Fd reopened(os::must(shim::to_libc(shim::marked(SYS_open, file.path.c_str(), flags)),
                              fmt::format("cannot open {:?}", file.path)));

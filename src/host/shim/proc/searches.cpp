@@ -2,12 +2,15 @@
 
 #include <algorithm>
 #include <atomic>
+#include <climits>
 #include <cstring>
 #include <span>
 
 #include "shim/proc/absence.h"
 #include "shim/process/process.h"
 #include "shim/runtime/agent.h"
+#include "shim/runtime/kernel.h"
+#include "shim/runtime/numbered_path.h"
 
 namespace keyspan::shim {
 namespace {
@@ -25,10 +28,26 @@ std::string_view file_name(const char* path) {
   return name;
 }
 
-// A process's children, group and session are all on its node.
+// A process's children, group and session are all on its node, unless it is spread.
 bool selects_relatives(std::string_view word) {
   constexpr const char* kOptions[] = {"-P", "--parent", "-g", "--pgroup", "-s", "--session"};
   return std::ranges::any_of(kOptions, [&](const char* option) { return word.starts_with(option); });
+}
+
+// As in 123, -P123 or --parent=123,456.
+bool names_stand_in(std::string_view word) {
+  constexpr char kDigits[] = "0123456789";
+  for (size_t start = 0; (start = word.find_first_of(kDigits)) != word.npos;) {
+    word.remove_prefix(start);
+    const size_t length = std::min(word.find_first_not_of(kDigits), word.size());
+    char program[PATH_MAX];
+    const long size = marked(
+        SYS_readlink, NumberedPath("/proc/", pid_named({word.begin(), word.begin() + length}), "/exe").text,
+        program, sizeof program);
+    if (size > 0 && std::string_view(program, size).ends_with("/keyspan-spread")) return true;
+    word.remove_prefix(length);
+  }
+  return false;
 }
 
 bool asks_for_whole_name(std::string_view word) { return word == "-x" || word == "--exact"; }
@@ -69,7 +88,8 @@ bool has_missed(std::string_view tool, Words words) {
   }
   if (std::ranges::count(kFindByName, tool) == 0) return false;
   const bool takes_pattern = tool != "pidof" && tool != "killall";
-  if (takes_pattern && std::ranges::any_of(words, selects_relatives)) return false;
+  if (takes_pattern && std::ranges::any_of(words, selects_relatives))
+    return std::ranges::any_of(words, names_stand_in);
   const bool is_whole = !takes_pattern || std::ranges::any_of(words, asks_for_whole_name);
   return std::ranges::any_of(words,
                              [&](const char* word) { return names_program_elsewhere(word, is_whole); });

@@ -18,6 +18,7 @@ enum class Question : uint8_t {
   // The first 7 bytes of what the program was started with in one of kAskedVariables, or 0. The program
   // itself may have lost the right to read that.
   Variable,
+  KeepProgram,  // see tracer::Diversions
 };
 
 inline constexpr char kAskedVariables[][16] = {"KEYSPAN_SAVES", "KEYSPAN_LOCKS"};
