@@ -783,3 +783,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A spread worker sees no sender in some signals from its own node](bugs/spread-signal-has-no-sender.md)
 - [SIGTSTP stopped a spread worker in an orphaned group for good](bugs/spread-tstp-stops-orphan.md)
 - [A count of hops failed for one seed in 250](bugs/hop-count-met-a-slow-disk.md)
+- [`pgrep -P` silently missed a spread worker's children](bugs/spread-children-unseen.md)
+- [A spread `flock` under `--loose-files` held nothing](bugs/spread-loose-lock-ends.md)
+- [A record lock on a forwarded file is not the worker's own](bugs/spread-record-locks-differ.md)
+- [A worker ran the file that had replaced its program](bugs/spread-runs-replaced-program.md)
