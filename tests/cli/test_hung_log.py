@@ -42,3 +42,11 @@ def test_a_council_whose_logs_hang_repairs_a_crash_and_logs_it_later():
         cluster.run(3, [*PERL, RECEIVE])
         assert not any(map(is_dead, voters))
         eventually(lambda: any("node4" in drain(pipe) for pipe in pipes))
+
+
+def test_an_agent_that_fails_ends_though_its_log_hangs():
+    reader, writer = os.pipe2(os.O_NONBLOCK)
+    with open(reader), open(writer, "w") as log:
+        fill(writer)
+        os.set_blocking(writer, True)
+        assert subprocess.run([BIN / "keyspand", "--config", "/dev/null/none"], stderr=log, timeout=PATIENCE).returncode == os.EX_CONFIG

@@ -79,6 +79,29 @@ def test_a_shutdown_on_a_node_that_has_not_joined_says_that_it_told_no_other(age
     assert agents.running[150].wait(PATIENCE) == 0
 
 
+def with_settings(folder, settings):
+    (folder / "other.toml").write_text(settings)
+    return ["sh", "-c", f'exec "$@" --config {folder}/other.toml', "sh"]
+
+
+def test_agents_that_never_joined_stop_at_once_and_a_member_says_why_one_cannot_take_over(agents, folder, capfd):
+    council = "127.1.0.150,127.1.0.151,127.1.0.152"
+    for byte in (150, 151, 152):
+        agents.start(byte, council)
+    agents.await_service(150, 151, 152)
+    for byte in (153, 154):
+        agents.start(byte, council, boot=with_settings(folder, "lease_ms = 4000"))
+        eventually(lambda: "settings differ" in agents.status(byte).get("waiting_for", ""))
+    agents.start(155, "127.1.0.160,127.1.0.161,127.1.0.162")
+    eventually(lambda: agents.status(155))
+    for byte in (154, 155):
+        agents.running[byte].terminate()
+        assert agents.running[byte].wait(10) == 0  # a hand-over is tried for 30 s
+    for byte in (150, 151, 152):
+        agents.running[byte].terminate()
+    eventually(lambda: re.search("127.1.0.153.* cannot take over .*settings differ", capfd.readouterr().err))
+
+
 def test_a_trial_on_one_machine_needs_no_init(agents):
     agents.start(150, "127.1.0.150", first_start=False)
     agents.await_service(150)

@@ -7,6 +7,7 @@ from localcluster import LocalCluster, eventually
 from stage import heavy
 from support import PATIENCE, comes_true
 from test_known_issues import known
+from test_listed_machines import with_settings
 
 COUNCIL = "127.1.0.150,127.1.0.151,127.1.0.152"
 
@@ -22,8 +23,7 @@ def test_stops_end_though_an_agent_has_come_back_with_other_settings(agents, fol
     for agent in old.values():
         agent.terminate()
     first, *_ = eventually(lambda: [byte for byte in everyone if old[byte].poll() is not None], 3 * PATIENCE)
-    (folder / "new.toml").write_text("pids_per_node = 20000\n")
-    agents.start(first, COUNCIL, boot=["sh", "-c", f'exec "$@" --config {folder}/new.toml', "sh"], first_start=False)
+    agents.start(first, COUNCIL, boot=with_settings(folder, "pids_per_node = 20000"), first_start=False)
     assert comes_true(lambda: all(agent.poll() is not None for agent in old.values()), 100)
 
 

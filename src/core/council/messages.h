@@ -213,6 +213,15 @@ struct Unfounded {
   KS_NO_FIELDS
 };
 
+// Why there is no leader, in words. The candidate with the newest log tells those that it has canvassed, and
+// they tell whoever sends a Hello. It goes no further, so it cannot circle.
+struct Obstacle {
+  std::string words;
+  bool is_first_hand = false;
+
+  KS_FIELDS(words, is_first_hand)
+};
+
 // From the leader to a party to a link dispute, over and over: count the members that you connect to.
 struct Sounding {
   uint64_t id = 0;
@@ -246,8 +255,9 @@ struct RollCall {
 // The reply of an agent that is not stopping.
 struct Present {
   NodeId node = kNoNode;
+  std::string refusal;  // why the council does not admit it, if it has said
 
-  KS_FIELDS(node)
+  KS_FIELDS(node, refusal)
 };
 
 // A message between two nodes that have no direct path, on its way through a third.
@@ -263,6 +273,6 @@ struct Relayed {
 using Message =
     std::variant<VoteRequest, VoteReply, Append, AppendReply, Hello, Answer, Redirect, Beat, Requests,
                  MapNews, SurvivingMap, Force, Relayed, RelayedRenewal, Renewals, Grants, RelayedAnswer,
-                 Sounding, Knock, Reach, Found, Unfounded, RollCall, Present>;
+                 Sounding, Knock, Reach, Found, Unfounded, RollCall, Present, Obstacle>;
 
 }  // namespace keyspan::council

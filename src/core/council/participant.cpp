@@ -20,7 +20,7 @@ constexpr int kForceRepeats = 5;
 constexpr Duration kRelayGap = 20ms;
 
 // Outlasts the gap between an applicant's Hellos.
-constexpr Duration kUnfoundedMemory = 3s;
+constexpr Duration kHearsayMemory = 3s;
 
 // Bounds one call's work. What is left makes the next deadline immediate.
 constexpr int kMaxLocalMessages = 64;
@@ -76,6 +76,8 @@ class Participant::Impl {
     const bool is_told = context_.now() < unfounded_until_ && !context_.is_configured(context_.self.address);
     status.awaits_founding = is_told || raft_.awaits_founding();
     status.waiting_for = is_told ? kUnfounded : raft_.obstacle();
+    if (!status.awaits_founding && !raft_.knows_obstacle() && context_.now() < heard_until_)
+      status.waiting_for = heard_.words;
     if (status.waiting_for.empty()) {
       std::vector<std::string> addresses;
       for (const Address& address : lease_client_.council_addresses())
@@ -110,7 +112,10 @@ class Participant::Impl {
                      if (raft_.should_stand_instead(request)) force_election(request.word);
                      raft_.receive(from, request);
                    },
-                   [&](const VoteReply& reply) { raft_.receive(from, reply); },
+                   [&](const VoteReply& reply) {
+                     raft_.receive(from, reply);
+                     if (raft_.knows_obstacle()) context_.post.send(from, Obstacle{raft_.obstacle(), true});
+                   },
                    [&](Append& append) { raft_.receive(from, std::move(append)); },
                    [&](const AppendReply& reply) { raft_.receive(from, reply); },
                    [&](const Hello& hello) { on_hello(from, hello); },
@@ -136,7 +141,7 @@ class Participant::Impl {
                    },
                    [&](const Force& force) { leader_ ? leader_->force() : force_election(force.word); },
                    [&](const Found&) { raft_.allow_founding(); },
-                   [&](const Unfounded&) { unfounded_until_ = context_.now() + kUnfoundedMemory; },
+                   [&](const Unfounded&) { unfounded_until_ = context_.now() + kHearsayMemory; },
                    [&](const Sounding& sounding) {
                      reachability_probe_.receive(from, sounding, lease_client_.map());
                    },
@@ -145,9 +150,10 @@ class Participant::Impl {
                      if (leader_) leader_->receive(reach);
                    },
                    [&](const RollCall&) {
-                     if (lease_client_.runs_on()) context_.post.send(from, Present{context_.self.node});
+                     if (lease_client_.runs_on()) context_.post.send(from, Present{context_.self.node, lease_client_.refusal()});
                    },
                    [&](const Present& present) { lease_client_.outsiders().receive(from, present); },
+                   [&](const Obstacle& obstacle) { hear(obstacle); },
                    [](const Relayed&) {},
                },
                message);
@@ -184,13 +190,28 @@ class Participant::Impl {
     }
   }
 
+  void hear(const Obstacle& obstacle) {
+    if (context_.now() < heard_until_ && heard_.is_first_hand && !obstacle.is_first_hand) return;
+    heard_ = obstacle;
+    heard_until_ = context_.now() + kHearsayMemory;
+  }
+
+  void tell_obstacle(const Address& to) {
+    if (raft_.knows_obstacle()) {
+      context_.post.send(to, Obstacle{raft_.obstacle()});
+    } else if (context_.now() < heard_until_ && heard_.is_first_hand) {
+      context_.post.send(to, Obstacle{heard_.words});
+    }
+  }
+
   void on_hello(const Address& from, const Hello& hello) {
     if (hello.application) lease_client_.outsiders().note(from);
     if (leader_) return leader_->receive(from, hello);
     if (hello.cluster != 0) raft_.note_survivor();
     if (raft_.awaits_founding()) context_.post.send(from, Unfounded{});
     const std::optional<Address> leader = lease_client_.leader();
-    if (!leader || leader == context_.self.address || leader == from) return;
+    if (!leader) return tell_obstacle(from);
+    if (leader == context_.self.address || leader == from) return;
     context_.post.send(from, Redirect{*leader, context_.post.detour(*leader)});
     if (!hello.stranded || from == context_.self.address || context_.now() < relay_at_) return;
     context_.post.relay(from, *leader, hello);
@@ -271,6 +292,8 @@ class Participant::Impl {
   int forces_left_ = 0;
   Time force_at_ = kLongAgo;
   Time unfounded_until_ = kLongAgo;
+  Obstacle heard_;
+  Time heard_until_ = kLongAgo;
   Time relay_at_ = kLongAgo;
   Time detours_at_ = kLongAgo;
   NodeId carrier_ = context_.self.node;

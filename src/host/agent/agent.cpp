@@ -29,6 +29,12 @@ bool is_shortage(const std::exception& error) {
   return code == EAGAIN || code == EMFILE || code == ENFILE || code == ENOMEM;
 }
 
+// An agent that waits for its predecessor's lease to end can vote before it is a member.
+bool has_duties(node::Node& node) {
+  return node.map().find(node.id()) != nullptr ||
+         std::ranges::count(node.council().status().voters, node.id(), &council::Voter::node) > 0;
+}
+
 }  // namespace
 
 Agent::Agent(os::EventLoop& loop, const Config& config, const node::Options& options,
@@ -366,7 +372,7 @@ void Agent::check_leaving(Time now) {
 
 bool Agent::must_stay() {
   if (has_programs()) return true;
-  return hands_over() && (warden_ || node_.cache().has_unsaved_writes() || !last_copies_.is_alone());
+  return hands_over() && (warden_ || node_.cache().has_unsaved_writes() || (has_duties(node_) && !last_copies_.is_alone()));
 }
 
 bool Agent::can_drain() const {

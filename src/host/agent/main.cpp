@@ -165,7 +165,12 @@ int main(int argc, char** argv) {
   try {
     return keyspan::agent::parse_and_serve(argc, argv);
   } catch (const std::exception& error) {
+    static const int status =
+        dynamic_cast<const keyspan::agent::ConfigError*>(&error) != nullptr ? EX_CONFIG : 1;
+    // Standard error may hang, and the watchdog has gone.
+    std::signal(SIGALRM, [](int) { std::_Exit(status); });
+    alarm(3);
     fmt::print(stderr, "keyspand: {}\n", error.what());
-    return dynamic_cast<const keyspan::agent::ConfigError*>(&error) != nullptr ? EX_CONFIG : 1;
+    return status;
   }
 }

@@ -35,6 +35,7 @@ class LeaseClient {
   void note_shard_answer() { witness_ = true; }
   void note_stop() { stopping_ = true; }
   bool runs_on() const { return !stopping_ && !removed_; }
+  const std::string& refusal() const { return refusal_; }
   Outsiders& outsiders() { return outsiders_; }
   void when_map_is_current(std::function<void()> done);
 

@@ -1,5 +1,7 @@
 #include "council/membership/outsiders.h"
 
+#include <spdlog/spdlog.h>
+
 namespace keyspan::council {
 namespace {
 
@@ -15,6 +17,10 @@ void Outsiders::call_roll() {
 
 void Outsiders::receive(const Address& from, const Present& present) {
   answered_at_[from] = map_.find(present.node) == nullptr ? context_.now() : kLongAgo;
+  if (std::exchange(refusals_[from], present.refusal) != present.refusal && !present.refusal.empty()) {
+    spdlog::warn("the agent at {} cannot take over from this one, since the council refuses it: {}",
+                 to_string(from), present.refusal);
+  }
 }
 
 std::vector<Address> Outsiders::present() const {

@@ -26,6 +26,7 @@ class Outsiders {
   Context& context_;
   const ClusterMap& map_;
   absl::btree_map<Address, Time> answered_at_;
+  absl::btree_map<Address, std::string> refusals_;  // as logged
 };
 
 }  // namespace keyspan::council

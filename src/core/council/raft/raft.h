@@ -61,6 +61,9 @@ class Raft {
   // Why the last election failed, in words.
   const std::string& obstacle() const { return obstacle_; }
 
+  // Whether that was lately, and no voter had a newer log. Only the newest names the machines that are needed.
+  bool knows_obstacle() const { return !obstacle_.empty() && context_.now() < knows_obstacle_until_; }
+
   // Leads, and has committed an entry of its own term. The rest of the interface requires this.
   bool leads() const { return role_ == Role::Leader && commit_ >= opening_; }
 
@@ -122,6 +125,7 @@ class Raft {
   void canvass(bool trial);
   void count_votes(bool time_is_up);
   std::optional<Mandate> mandate(bool time_is_up) const;
+  bool was_refused() const;
   std::string describe_obstacle() const;
   bool is_outsider() const { return log_.blank() && !context_.is_configured(context_.self.address); }
   bool is_forced() const { return election_.word != Word::None; }
@@ -161,6 +165,7 @@ class Raft {
   Time aside_until_ = kLongAgo;
   Election election_;
   std::string obstacle_;
+  Time knows_obstacle_until_ = kLongAgo;
   bool heard_only_blanks_ = false;  // in the last election
 
   // As a follower.

@@ -15,6 +15,7 @@ constexpr Duration kLeaderLoyalty = kElectionTimeout - kBeat;
 constexpr Duration kOtherLeaderMemory = 800ms;
 constexpr Duration kSurvivorMemory = 3s;
 constexpr Duration kRivalMemory = 3s;
+constexpr Duration kObstacleMemory = 1500ms;
 
 constexpr Duration kWordWindow = 3s;
 
@@ -82,6 +83,8 @@ void Raft::on_election_timeout() {
     heard_only_blanks_ = std::ranges::all_of(
         election_.replies, [](const auto& each) { return !each.second || each.second->blank(); });
     obstacle_ = describe_obstacle();
+    const bool knows = !was_refused() || context_.now() < rival_until_;
+    knows_obstacle_until_ = knows && !awaits_founding() ? context_.now() + kObstacleMemory : kLongAgo;
   }
   role_ = Role::Follower;
   restart_election_timer();
@@ -236,14 +239,17 @@ void Raft::take_office(Mandate mandate) {
   update_peers();
 }
 
+bool Raft::was_refused() const {
+  return std::ranges::any_of(election_.replies,
+                             [](const auto& each) { return each.second && !each.second->granted; });
+}
+
 std::string Raft::describe_obstacle() const {
   std::vector<std::string> silent;
   size_t blank = 0;
-  bool refused = false;
   for (const auto& [address, reply] : election_.replies) {
     if (!reply) silent.push_back(to_string(address));
     if (reply && reply->blank()) ++blank;
-    if (reply && !reply->granted) refused = true;
   }
   if (awaits_founding()) {
     if (silent.empty()) return kUnfounded;
@@ -255,7 +261,7 @@ std::string Raft::describe_obstacle() const {
         fmt::join(silent, ", "));
   }
   if (log_.blank() ? blank == election_.replies.size() && context_.now() < survivor_until_
-                   : !refused && !logs_suffice()) {
+                   : !was_refused() && !logs_suffice()) {
     return "half or more of the council's voters have lost their logs; force a recovery";
   }
   if (context_.now() < rival_until_) {

@@ -472,6 +472,32 @@ TEST_P(Council, ARollCallFindsAFormerMemberThatCannotJoin) {
   EXPECT_TRUE(outsiders().empty());
 }
 
+TEST_P(Council, EveryNodeSaysWhatTheNewestLogWaitsFor) {
+  TestCluster& cluster = boot({.nodes = 6});
+  for (const int listed : {0, 1, 2}) {
+    TestAgent& leaving = cluster.agent(listed);
+    leaving.participant->drain(leaving.id);
+    ASSERT_TRUE(cluster.run_until([&] { return leaving.removed; }));
+    cluster.crash(listed);
+    cluster.run(3s);
+  }
+  for (const int substitute : {3, 4, 5}) cluster.crash(substitute);
+  const auto expect_of_the_first = [&](int machines, const std::string& words) {
+    cluster.run(10s);
+    for (int machine = 0; machine < machines; ++machine) {
+      const std::string said = cluster.agent(machine).participant->status().waiting_for;
+      EXPECT_NE(said.find(words), std::string::npos) << machine << ": " << said;
+    }
+  };
+  for (const int listed : {0, 1, 2}) cluster.start(listed);
+  cluster.restart(3, true);
+  expect_of_the_first(4, "the council waits for");
+  for (const int substitute : {4, 5}) cluster.restart(substitute, true);
+  expect_of_the_first(6, "lost their logs");
+  cluster.agent(5).participant->force_recovery();
+  EXPECT_TRUE(cluster.settles());
+}
+
 TEST_P(Council, ADrainThatAnotherNodeCallsOffAtOnceStaysOff) {
   TestCluster& cluster = boot();
   cluster.copy_time = 2s;
