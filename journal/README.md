@@ -787,3 +787,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A spread `flock` under `--loose-files` held nothing](bugs/spread-loose-lock-ends.md)
 - [A record lock on a forwarded file is not the worker's own](bugs/spread-record-locks-differ.md)
 - [A worker ran the file that had replaced its program](bugs/spread-runs-replaced-program.md)
+- [An agent whose stop failed did not end while its log hung](bugs/failing-agent-waits-for-log.md)
+- [Stops wait for an agent that the council refuses](bugs/refused-agent-holds-stop.md)
+- [A cluster that was stopped one by one needs the substitutes' logs](bugs/restart-needs-substitutes-logs.md)
+- [An agent that had never joined ignored SIGTERM for 31 s](bugs/unjoined-stop-waits.md)
