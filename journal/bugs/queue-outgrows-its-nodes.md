@@ -15,6 +15,7 @@ Its own early ENOMEM is the known issue `queue-outgrows-its-nodes`. None of thes
 |---|---|
 | Keep the whole quota on every node. | No quota could exceed one machine's memory. |
 | Move shards off a full node. | It would cure many queues, but not one long one. Placement knows nothing of sizes. |
+| Reserve a queue's capacity on its chain at `msgget` and `IPC_SET`. | It moves the ENOMEM to calls that Linux grants too, and refuses jobs that work today: with a large `msgmnb`, most queues never fill. |
 | Keep messages' texts in the page shards. | It is exact, but costs such messages another round trip. |
 
 ## A removed space's memory came late

@@ -7,5 +7,12 @@ A model tester found this in 0.6.0. New clients had the dead ones' pids, and too
 - **Test:** `Council.ARebootedClusterGoesOnWithOtherPids`, and `test_a_new_cluster_keeps_the_saved_keys_and_avoids_the_old_pids_and_ids`.
 - **Cost:** Such a node's first round of pids is shorter, by about half at most.
 
+## The second fix
+A pid still came back if only a segment's data named it, or if its node joined later or was suspected as the restore ended.
+
+A snapshot now has each node's last pid. The commit hands all these pids to the directory of spaces, whose bulletin every node follows, newcomers too. That replaces the restore's broadcast. The directory keeps only the highest pid of each 500, so a user cannot make it grow without bound.
+`test_pids_that_only_a_segment_names_do_not_come_back_even_on_a_node_that_joins_later` shows it. It costs a snapshot one round of all nodes for each space, after the job has gone on.
+
 ## What is left
-Where new ranges overlap the old, a pid can still come back soon if only a segment's data names it, or if its node joins or is suspected while the restore ends. `test_a_pid_that_only_a_segment_names_does_not_come_back` is expected to fail. The cure is to save each node's cursor, and have the council keep them for nodes that join later.
+This is `stored-pid-comes-back`. A node skips half of its range at most, so it ignores a last pid in the upper half, and an old process's low pid comes back, as the same test shows after 25,000 forks. Skipping further would wind the cursor round to pids that the new cluster has just used, and any user can restore a snapshot.
+A node that is silent at the snapshot is missing from it, and a lost directory forgets the pids. A program that starts within a round trip of its node's admission comes before the bulletin (`new-node-has-old-limits`).

@@ -329,16 +329,30 @@ def test_a_new_cluster_keeps_the_saved_keys_and_avoids_the_old_pids_and_ids(tmp_
         assert (taken, key(new, 5), new.perl(None, 0, brief) == old_id) == ([""] * 3, old_key, False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: stored-pid-comes-back")
-def test_a_pid_that_only_a_segment_names_does_not_come_back(tmp_path):
-    for old in open_site(3):
-        old.perl(None, 0, "shmget(1, 8, 01600)")
-        owner = int(old.perl(None, 1, "shmwrite(shmget(1, 0, 0), $$, 0, 8); print $$"))
-        old.perl(None, 0, "shmread(shmget(1, 0, 0), $got, 0, 8)")
-        old.space("snapshot", "default", tmp_path)
+@pytest.mark.parametrize("forks", [0, pytest.param(25_000, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: stored-pid-comes-back"))])
+def test_pids_that_only_a_segment_names_do_not_come_back_even_on_a_node_that_joins_later(tmp_path, forks):
+    for old in open_site(4):
+        old.perl(None, 0, "shmget(1, 32, 01600)")
+        owners = [int(old.perl(None, node, f"shmwrite(shmget(1, 0, 0), $$, 8 * {node}, 8); print $$")) for node in (3, 2, 1, 0)]
+        old.run(None, 1, ["sh", "-c", f"echo $(($$ + {forks})) >/proc/sys/kernel/ns_last_pid"])
+        old.space("snapshot", "default", tmp_path / "saved")
     for new in open_site(3):
-        new.space("restore", tmp_path)
-        assert all(abs(int(new.perl(None, node, "print $$")) - owner) > 100 for node in range(3))
+        new.space("restore", tmp_path / "saved")
+        new.cluster.keyspan("grow")
+        pids = [int(new.perl(None, node, "print $$")) for node in range(4)]
+        assert all(not 0 <= owner - pid < 100 for pid in pids for owner in owners)
+
+
+def test_removed_ids_do_not_come_back_after_many_creations_or_a_second_restore(tmp_path):
+    churn = "for (1 .. 16000) { print $id = msgget(2, 01600) + 0, ' '; msgctl($id, 0, 0) or die }"
+    ids = []
+    for life in range(3):
+        for site in open_site(3):
+            if life > 0:
+                site.space("restore", tmp_path)
+            ids += site.perl(None, 0, churn).split()
+            site.space("snapshot", "default", tmp_path)
+    assert len(set(ids)) == 48_000
 
 
 def test_a_failed_restore_leaves_an_empty_space_as_it_was(site, name, folder):

@@ -103,6 +103,7 @@ def slow_snapshot(site, space):
 
     def read():
         start = len(space) + 29  # past a Space record with no settings
+        start += 8 + 4 * struct.unpack_from("<II", copied, start)[1]  # and the last pids
         (copy,) = struct.unpack_from("<Q", copied, start)
         return {ask("IQHQ", 1, copy, shard, 0)[0] for shard, *_ in struct.iter_unpack("<HQQQ", copied[start + 12 : -24])}
 
@@ -188,6 +189,18 @@ def test_one_queue_can_hold_a_whole_quota(tmp_path):
         eventually(lambda: site.space("create", "long", "--memory", "200M", "--limit", "msgmax=1M,msgmnb=200M", check=False).returncode == 0)
         send = "$queue = msgget(0, 0600); print scalar grep { msgsnd($queue, pack('q', 1) . 'x' x 1e6, 0) } 1 .. 200"
         assert site.perl("long", 0, send) == "200"
+
+
+def test_the_listed_use_of_a_quota_leaves_out_sleeping_senders(site, emptied):
+    site.space("create", "full", "--memory", "1M")
+    send = "msgsnd(msgget(1, 01600), pack('qa8192', 1, ''), 0)"
+    site.perl("full", 0, f"{send} for 1, 2")
+    before = site.listed()["full"]["quota_used_bytes"]
+    with site.start("full", 1, ["perl", "-e", send]):
+        eventually(lambda: site.listed()["full"]["sleepers"] == 1)
+        beside = site.listed()["full"]["quota_used_bytes"]
+        site.run("full", 0, ["ipcrm", "--all"])
+    assert beside == before > 16_384
 
 
 def test_a_drain_begins_only_if_the_quotas_still_fit(tmp_path):

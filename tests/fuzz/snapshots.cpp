@@ -16,7 +16,7 @@ struct SilentStep final : Step {
 
 // A sound record of some kind, with some of its bytes changed.
 std::optional<snapshot::Record> forged_record(Input& input) {
-  const std::array<snapshot::Record, 10> sound{snapshot::Set{.values = {1, 2}, .pids = {3, 4}},
+  const std::array<snapshot::Record, 11> sound{snapshot::Set{.values = {1, 2}, .pids = {3, 4}},
                                                snapshot::Queue{.capacity = 100},
                                                snapshot::Messages{0, {{1, Bytes("text")}}},
                                                snapshot::Segment{.size = 5000},
@@ -25,7 +25,8 @@ std::optional<snapshot::Record> forged_record(Input& input) {
                                                snapshot::File{.views = {{}}, .names = {1}},
                                                snapshot::Device{1, {2}},
                                                snapshot::Space{"name"},
-                                               snapshot::Maker{0, 1, 2}};
+                                               snapshot::Maker{0, 1, 2},
+                                               snapshot::LastIds{1, {0, 1024}}};
   std::string bytes(encode(sound.at(input.value<uint8_t>() % sound.size())));
   for (int changes = input.value<uint8_t>() % 4; changes > 0; --changes) {
     const size_t place = input.value<uint8_t>() % bytes.size();

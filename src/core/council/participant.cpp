@@ -150,7 +150,8 @@ class Participant::Impl {
                      if (leader_) leader_->receive(reach);
                    },
                    [&](const RollCall&) {
-                     if (lease_client_.runs_on()) context_.post.send(from, Present{context_.self.node, lease_client_.refusal()});
+                     if (lease_client_.runs_on())
+                       context_.post.send(from, Present{context_.self.node, lease_client_.refusal()});
                    },
                    [&](const Present& present) { lease_client_.outsiders().receive(from, present); },
                    [&](const Obstacle& obstacle) { hear(obstacle); },

@@ -94,7 +94,7 @@ struct SnapshotReply {
   };
 
   std::string error;
-  std::vector<snapshot::Record> records;  // a piece, or the Space that was copied
+  std::vector<snapshot::Record> records;  // a piece, or the Space that was copied and the LastPids
   SnapshotId id = 0;
   std::vector<Share> shares;
   uint32_t pause_ms = 0;

@@ -142,7 +142,7 @@ void Agent::announce_founding() {
 
 void Agent::on_admitted(PidRange pids, Time lease_end) {
   unserved_ = pids;
-  space_watch_.emplace(loop_.clock(), node_, std::bind_front(&Agent::apply_limits, this));
+  space_watch_.emplace(loop_.clock(), node_, std::bind_front(&Agent::apply_bulletin, this));
   if (ending_ && !(hands_over() && node_.cache().has_unsaved_writes())) return;
   spdlog::info("admitted, with pids {} to {}", pids.first, pids.first + pids.count - 1);
   refusal_.clear();
@@ -228,13 +228,14 @@ void Agent::serve(PidRange pids) {
   spreader_ = std::make_unique<Spreader>(
       SpreadContext{loop_, node_, *server_, *warden_, run_dir_, is_local_cluster, spreading, node_.origin()},
       broadcast_);
-  apply_limits();
+  apply_bulletin();
 }
 
-void Agent::apply_limits() {
+void Agent::apply_bulletin() {
   if (!server_) return;
   server_->set_limits(std::bind_front(&SpaceWatch::limits, &*space_watch_));
   key_spaces_->publish_limits();
+  warden_->pass_pids(space_watch_->restored_pids());
 }
 
 void Agent::stop_serving() {
@@ -372,7 +373,8 @@ void Agent::check_leaving(Time now) {
 
 bool Agent::must_stay() {
   if (has_programs()) return true;
-  return hands_over() && (warden_ || node_.cache().has_unsaved_writes() || (has_duties(node_) && !last_copies_.is_alone()));
+  return hands_over() &&
+         (warden_ || node_.cache().has_unsaved_writes() || (has_duties(node_) && !last_copies_.is_alone()));
 }
 
 bool Agent::can_drain() const {

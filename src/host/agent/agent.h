@@ -104,7 +104,7 @@ class Agent final : public os::Task, node::Host {
   void try_to_serve();
   void serve(PidRange pids);
   void stop_serving();
-  void apply_limits();
+  void apply_bulletin();
   void kill_programs(const std::string& why);
   void revive_everywhere(pages::SegmentId segment, std::function<void()> done);
   void follow_drain();

@@ -157,15 +157,12 @@ void Diagnosis::answer(const Json& question, const Reply& reply) {
   if (command == "orphans") return reply(agent_.orphans().attached_here());
   if (agent_.server() == nullptr) return reply(Json::object());
   if (command == admin::kWritePartCommand) return agent_.snapshots()->write_part(question, reply);
-  if (command == "pass-pids") {
-    for (const uint32_t pid : question.at("pids")) agent_.warden()->pass_pids(pid);
-    return reply(Json::object());
-  }
   if (command == "close-gate") {
     for (const pages::SegmentId segment : question.at("segments"))
       agent_.pager().close_gate(segment, question.at("ms").get<int>() * 1ms);
     return reply(Json::object());
   }
+  if (command == "last-pid") return reply({{"pid", agent_.warden()->last_pid()}});
   if (command == "revive")
     return agent_.pager().revive(question.at("segment"), [reply] { reply(Json::object()); });
   if (command == "callers") return reply(callers(*agent_.server(), user));

@@ -141,9 +141,11 @@ void add_up(const std::shared_ptr<Report>& report, const sysv::Listing& listing)
     held.bytes += object.footprint;
     const auto* segment = std::get_if<sysv::SegmentStatus>(&object.detail);
     const auto* set = std::get_if<sysv::SetStatus>(&object.detail);
+    const auto* queue = std::get_if<sysv::QueueStatus>(&object.detail);
     held.counted += segment != nullptr ? sysv::quota_cost(sysv::Kind::Segment, segment->info.size)
                     : set != nullptr   ? sysv::quota_cost(sysv::Kind::Set, set->count)
-                                       : object.footprint;
+                                       : sysv::quota_cost(sysv::Kind::Queue, 0) + queue->bytes +
+                                           queue->messages * sysv::kBytesPerMessage;
     if (segment != nullptr && (segment->atime != 0 || segment->mappings != 0))
       held.segments.push_back(segment->info);
   }

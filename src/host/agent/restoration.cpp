@@ -48,6 +48,8 @@ void Restoration::add(const admin::Restore& request, const Reply& reply) {
       return begin_space(*space, request.has_new_quota, done);
     if (const auto* policy = std::get_if<snapshot::Policy>(&request.record)) return add_policy(*policy, done);
     if (const auto* pages = std::get_if<snapshot::Pages>(&request.record)) return add_pages(*pages, done);
+    pids_.add(request.record);
+    if (std::holds_alternative<snapshot::LastPids>(request.record)) return done({});
     add_to_table(request, done);
   } catch (const std::runtime_error& refusal) {
     done(refusal.what());
@@ -91,7 +93,6 @@ void Restoration::add_to_table(const admin::Restore& request, const Done& done) 
   const ShardId home = vetting_->admit(request.record);
   const auto* maker = std::get_if<snapshot::Maker>(&request.record);
   if (maker != nullptr && !is_member(node_.map(), *maker)) return done({});
-  pids_.add(request.record);
   const auto* segment = std::get_if<snapshot::Segment>(&request.record);
   const auto hear = [this, done, serial = segment != nullptr ? segment->serial : 0](
                         const std::vector<sysv::Done>& answers) {
@@ -125,16 +126,9 @@ void Restoration::commit(const Reply& reply) {
   if (!error_.empty()) return reply({error_});
   if (unanswered_ != 0 || std::exchange(is_over_, true))
     return reply({"the restore cannot be committed now"});
-  broadcast_.ask({{"command", "pass-pids"}, {"user", who_.uid}, {"pids", pids_.highest()}},
-                 node_.map().settings.lease, [self = shared_from_this(), reply](const Broadcast::Json&) {
-                   if (!self->serving_.expired()) self->commit_spaces(reply);
-                 });
-}
-
-void Restoration::commit_spaces(const Reply& reply) {
   const auto has_lost = [&](const Placement& shard) { return shard.lost || shard.lost_at > begun_at_; };
   if (std::ranges::any_of(node_.map().shards, has_lost)) return reply({refusal_text(-EIO)});
-  spaces_.ask({}, {.verb = Verb::Commit, .number = number_, .policy = policy_},
+  spaces_.ask({}, {.verb = Verb::Commit, .number = number_, .policy = policy_, .pids = pids_.highest()},
               [self = shared_from_this(), reply](const sysv::Result& result) {
                 if (result.value != self->spaces_begun_) return reply({refusal_text(-EIO)});
                 reply({.renumbered = self->renumbered_});

@@ -1,9 +1,8 @@
 #pragma once
 
 #include "admin/snapshot_protocol.h"
-#include "agent/broadcast.h"
 #include "agent/key_spaces.h"
-#include "agent/named_pids.h"
+#include "sysv/snapshots/named_pids.h"
 #include "sysv/snapshots/vetting.h"
 
 namespace keyspan::agent {
@@ -15,14 +14,9 @@ class Restoration : public std::enable_shared_from_this<Restoration> {
   using Reply = std::function<void(const admin::SnapshotReply&)>;
 
   // Once `serving` has expired, the end of the incarnation undoes it.
-  Restoration(node::Node& node, KeySpaces& spaces, Broadcast& broadcast, sysv::Credentials who,
-              uint64_t number, std::weak_ptr<const void> serving)
-      : node_(node),
-        spaces_(spaces),
-        broadcast_(broadcast),
-        who_(std::move(who)),
-        number_(number),
-        serving_(std::move(serving)) {}
+  Restoration(node::Node& node, KeySpaces& spaces, sysv::Credentials who, uint64_t number,
+              std::weak_ptr<const void> serving)
+      : node_(node), spaces_(spaces), who_(std::move(who)), number_(number), serving_(std::move(serving)) {}
   ~Restoration();
 
   // After any error, both fail.
@@ -34,13 +28,11 @@ class Restoration : public std::enable_shared_from_this<Restoration> {
 
   void begin_space(const snapshot::Space& space, bool has_new_quota, const Done& done);
   void add_policy(const snapshot::Policy& policy, const Done& done);
-  void commit_spaces(const Reply& reply);
   void add_pages(const snapshot::Pages& saved, const Done& done);
   void add_to_table(const admin::Restore& request, const Done& done);
 
   node::Node& node_;
   KeySpaces& spaces_;
-  Broadcast& broadcast_;
   const sysv::Credentials who_;
   const uint64_t number_;
   const std::weak_ptr<const void> serving_;
@@ -54,7 +46,7 @@ class Restoration : public std::enable_shared_from_this<Restoration> {
   std::map<uint64_t, SegmentInfo> segments_;  // by their serials
   uint64_t renumbered_ = 0;
   sysv::SitePolicy policy_;
-  NamedPids pids_{node_.map()};
+  sysv::NamedPids pids_;
 };
 
 }  // namespace keyspan::agent

@@ -15,6 +15,11 @@
 #include "warden/warden.h"
 
 namespace keyspan::agent {
+namespace {
+
+constexpr Duration kPidPatience = 3s;
+
+}  // namespace
 
 SnapshotServer::SnapshotServer(os::EventLoop& loop, node::Node& node, KeySpaces& spaces, Broadcast& broadcast,
                                std::filesystem::path run_dir)
@@ -160,7 +165,14 @@ void SnapshotServer::copy(Client& client, const admin::CopySpace& request, const
       copied.shares.push_back({share.shard, chain.empty() ? kNoNode : chain.back(), share.pieces,
                                share.pages * pages::kPageSize});
     }
-    reply(copied);
+    const auto add_pids = [copied, reply](const Broadcast::Json& answers) {
+      snapshot::LastPids last;
+      for (const Broadcast::Json& answer : answers) last.pids.push_back(answer.value("pid", 0U));
+      admin::SnapshotReply whole = copied;
+      whole.records.emplace_back(std::move(last));
+      reply(whole);
+    };
+    broadcast_.ask({{"command", "last-pid"}, {"user", 0}}, kPidPatience, add_pids);
   };
   sysv::Credentials who = client.who;
   who.space = space.id;
@@ -269,7 +281,7 @@ void SnapshotServer::write_part(const Broadcast::Json& question, const Broadcast
 Restoration& SnapshotServer::restoration_of(uint64_t id) {
   Client& client = clients_.at(id);
   if (!client.restoration)
-    client.restoration = std::make_shared<Restoration>(node_, spaces_, broadcast_, client.who, id, self_);
+    client.restoration = std::make_shared<Restoration>(node_, spaces_, client.who, id, self_);
   return *client.restoration;
 }
 

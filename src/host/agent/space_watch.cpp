@@ -34,6 +34,7 @@ void SpaceWatch::on_result(sysv::CallId /*call*/, sysv::Result result) {
   if (!bulletin) return;
   version_ = bulletin->version;
   applicant_ = bulletin->applicant;
+  restored_pids_ = std::move(bulletin->restored_pids);
   spaces_.clear();
   replication::Budget::Quotas quotas;
   for (sysv::Bulletin::Entry& entry : bulletin->spaces) {

@@ -22,6 +22,7 @@ class SpaceWatch final : sysv::Waiter {
   void tick();
 
   const std::map<KeySpaceId, sysv::Bulletin::Entry>& spaces() const { return spaces_; }
+  const std::vector<uint32_t>& restored_pids() const { return restored_pids_; }
   sysv::Overrides overrides(KeySpaceId space) const;
   Limits limits(KeySpaceId space) const {
     return sysv::limits_with(overrides(space), node_.map().settings.limits);
@@ -44,6 +45,7 @@ class SpaceWatch final : sysv::Waiter {
   Time look_at_ = kNever;
   Time wait_until_;
   std::map<KeySpaceId, sysv::Bulletin::Entry> spaces_;
+  std::vector<uint32_t> restored_pids_;
 };
 
 }  // namespace keyspan::agent

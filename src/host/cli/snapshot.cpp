@@ -110,7 +110,9 @@ SavedSpace save_space(SnapshotLink& link, NewSnapshot& saved, const admin::CopyS
       progress.show(fmt::format("{}: {} of {} MB written", request.name,
                                 (saved.bytes_in_parts() - before) >> 20, bytes >> 20));
   };
-  if (request.scope != Scope::Cluster) saved.main_file().write(copied.records.at(0));
+  if (request.scope != Scope::Cluster) {
+    for (const snapshot::Record& record : copied.records) saved.main_file().write(record);
+  }
   copy_pieces(link, objects, saved.main_file(), show);
   write_pages(link, saved, copied, std::move(pages), show);
   return {copied.id,

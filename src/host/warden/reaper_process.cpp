@@ -38,11 +38,13 @@ class PidCursor {
     return done;
   }
 
-  // It leaves a gap too, for the processes that began later and left their pids only in a segment.
+  // It leaves a gap too, for the processes that began later, which a snapshot may not name.
   void pass(uint32_t pid) {
     if (has_gone_round_ || std::exchange(passed_, pid) == pid) return;
     if (const uint32_t beyond = pid + pids_.count / 32; get() < beyond) write_number(file_, beyond);
   }
+
+  uint32_t seen() const { return seen_; }
 
   // Rewinds the cursor once it has reached the reserve. Returns when to look again.
   Duration tend() {
@@ -143,6 +145,7 @@ void run_reaper(Control& control) {
     if (control.needs_exit.exchange(false)) send_an_exit();
     cursor.pass(control.restored_pid);
     const timespec nap{.tv_nsec = cursor.tend().count()};
+    control.last_pid = cursor.seen();
     ppoll(nullptr, 0, has_programs(control) ? &nap : nullptr, &others);
   }
 }

@@ -12,6 +12,7 @@
 
 #include "base/check.h"
 #include "os/pidfd.h"
+#include "sysv/snapshots/named_pids.h"
 #include "warden/cgroups.h"
 #include "warden/entry_server.h"
 #include "warden/exit_gate.h"
@@ -319,8 +320,14 @@ void Warden::extend_lease(Time lease_end) {
   eventfd_write(impl_->control_->wake_warden, 1);
 }
 
-void Warden::pass_pids(uint32_t last) const {
-  if (!impl_->control_->pids.contains(last) || last <= impl_->control_->restored_pid) return;
+uint32_t Warden::last_pid() const {
+  const uint32_t last = impl_->control_->last_pid;
+  return impl_->control_->pids.contains(last) ? last : 0;
+}
+
+void Warden::pass_pids(const std::vector<uint32_t>& highest) const {
+  const uint32_t last = sysv::NamedPids::to_pass(highest, impl_->control_->pids);
+  if (last <= impl_->control_->restored_pid) return;
   impl_->control_->restored_pid = last;
   os::send_signal(impl_->control_->reaper, kWakeInit);
 }

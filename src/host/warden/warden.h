@@ -87,9 +87,10 @@ class Warden {
   void refuse_new_programs(const std::string& why);
   void accept_new_programs();
 
-  // Restored objects name dead processes up to `last`, which is in the lower half of the range. If the node
-  // has yet to use that pid, its next process gets a later one.
-  void pass_pids(uint32_t last) const;
+  // Restored snapshots name these dead processes; see sysv::NamedPids. If the node has yet to use their pids,
+  // its next process gets a later one.
+  void pass_pids(const std::vector<uint32_t>& highest) const;
+  uint32_t last_pid() const;  // as of some milliseconds ago, or 0 if none has been given out
 
   // Whether any program is running, or any `keyspan run` still waits for its end to be committed.
   bool has_programs() const;

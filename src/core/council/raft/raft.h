@@ -61,7 +61,8 @@ class Raft {
   // Why the last election failed, in words.
   const std::string& obstacle() const { return obstacle_; }
 
-  // Whether that was lately, and no voter had a newer log. Only the newest names the machines that are needed.
+  // Whether that was lately, and no voter had a newer log. Only the newest names the machines that are
+  // needed.
   bool knows_obstacle() const { return !obstacle_.empty() && context_.now() < knows_obstacle_until_; }
 
   // Leads, and has committed an entry of its own term. The rest of the interface requires this.

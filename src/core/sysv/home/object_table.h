@@ -170,7 +170,10 @@ class ObjectTable {
     return entry.object.header.id;
   }
 
-  void skip_early_ids(const StepContext& context) { slots_.skip_early_ids(chance(context)); }
+  std::vector<int32_t> last_ids(KeySpaceId space) const { return slots_.last_ids(space); }
+  void resume_ids(KeySpaceId space, const std::vector<int32_t>& last_ids, const StepContext& context) {
+    slots_.resume(space, last_ids, chance(context));
+  }
 
   Object* find_object(int32_t id) {
     Entry* entry = find(id, false);

@@ -122,6 +122,24 @@ TEST(Slots, ABusyShardsIdsDoNotComeBackAfterItsLoss) {
   }
 }
 
+TEST(Slots, RemovedIdsStayAwayThroughRestoresOfTwoSpaces) {
+  const std::array<KeySpaceId, 2> spaces{kDefaultSpace, kDefaultSpace + 1};
+  std::map<KeySpaceId, std::set<int32_t>> seen;
+  std::map<KeySpaceId, std::vector<int32_t>> saved;
+  for (int life = 0; life < 3; ++life) {
+    Slots slots({5, Settings(), 1, 0});
+    for (const auto& [space, ids] : saved) slots.resume(space, ids, 7);
+    for (const KeySpaceId space : spaces) {
+      for (int round = 0; round < 18'000; ++round) {
+        const int32_t id = slots.take(space, 7).value_or(-1);
+        ASSERT_TRUE(seen[space].insert(id).second) << life << " " << space << " " << round;
+        slots.give_back(id, space);
+      }
+      saved[space] = slots.last_ids(space);
+    }
+  }
+}
+
 TEST(Registry, OneKeyCanMakeEverySegmentAndEachHasASlot) {
   Settings settings;
   settings.limits.shmmni = 300;

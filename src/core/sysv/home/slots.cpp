@@ -9,15 +9,17 @@ namespace keyspan::sysv {
 namespace {
 
 constexpr uint32_t kMostShards = 1024;
-constexpr uint32_t kSeriesCount = kSlotCount / kMostShards;
+static_assert(Slots::kSeriesCount == kSlotCount / kMostShards);
 
 // Lower numbers are slots. The only ids among them, those of sequence 0, equal their slots.
-constexpr int32_t kLowestId = (kSeriesCount + Slots::kCapacity) * kMostShards;
+constexpr int32_t kLowestId = (Slots::kSeriesCount + Slots::kCapacity) * kMostShards;
 constexpr uint32_t kLowestSequence = kLowestId >> kSlotBits;
 constexpr uint64_t kSeriesLength = kSequenceCount - kLowestSequence;
 
 // kSeriesLength over the golden ratio, so that the births of a shard start their ids far apart.
 constexpr uint64_t kRebirthStride = 37'971;
+
+size_t lane_of(KeySpaceId space) { return space == kDefaultSpace ? 0 : 1; }
 
 }  // namespace
 
@@ -46,32 +48,67 @@ bool Slots::is_id(int32_t number) {
   return number >= kLowestId || static_cast<uint32_t>(number) < kSlotCount;
 }
 
-// Once it is removed it must not come back soon, so a series that was about to reach it goes on behind it,
-// and behind the next ones, which the saved cluster may have made and removed.
+// Once it is removed it must not come back soon.
 bool Slots::claim(int32_t id, KeySpaceId space, absl::FunctionRef<void(int32_t other)> on_move) {
-  if (is_full(space) || slots_.contains(id) || !is_id(id) || slot_of(id) >= nth_slot(kSeriesCount))
-    return false;
+  if (is_full(space) || slots_.contains(id) || !can_spell(id)) return false;
   if (const auto other = id < kLowestId ? ids_.extract(id) : decltype(ids_)::node_type()) {
     ids_[slots_[other.mapped()] = take_spare()] = other.mapped();
     on_move(other.mapped());
   }
   occupy(id, space);
-  const uint32_t sequence = id >> kSlotBits;
-  const uint64_t step = sequence == 0 ? 0 : sequence - kLowestSequence;
-  Series& series = series_[slot_of(id)];
-  const auto distance_from = [&](uint64_t start) {
-    return (step + kSeriesLength - start % kSeriesLength) % kSeriesLength;
-  };
-  const uint64_t ahead = distance_from(offset_ + shift_of(space) + series.used);
-  series.used += ahead < kSeriesLength / 2 ? ahead + kSeriesLength / 64
-                                           : 1;  // at least past the id that equals this slot
+  if (!pass(id, space, kSeriesLength / 2)) ++series_[slot_of(id)].used;  // past the id that equals this slot
   return true;
 }
 
-void Slots::skip_early_ids(uint64_t chance) {
+bool Slots::can_spell(int32_t id) const {
+  return is_id(id) && slot_of(id) < nth_slot(kSeriesCount) && slot_of(id) % shard_count_ == shard_;
+}
+
+uint64_t Slots::step_of(const Series& series, KeySpaceId space) const {
+  return offset_ + shift_of(space) + series.used - series.lanes.at(lane_of(space)).lag;
+}
+
+void Slots::skip(Series& series, KeySpaceId space, uint64_t count) {
+  series.used += count;
+  series.lanes.at(1 - lane_of(space)).lag += count;
+}
+
+// If its series would give the id within `reach` creations, that goes on behind it, and behind the next ones,
+// which the saved cluster may have made later.
+bool Slots::pass(int32_t id, KeySpaceId space, uint64_t reach) {
+  const uint32_t sequence = id >> kSlotBits;
+  const uint64_t step = sequence == 0 ? 0 : sequence - kLowestSequence;
+  Series& series = series_[slot_of(id)];
+  const uint64_t ahead = (step + kSeriesLength - step_of(series, space) % kSeriesLength) % kSeriesLength;
+  if (ahead < reach) skip(series, space, ahead + kSeriesLength / 64);
+  return ahead < reach;
+}
+
+std::vector<int32_t> Slots::last_ids(KeySpaceId space) const {
+  std::vector<int32_t> ids;
+  for (const auto& [slot, series] : series_) {
+    if (const std::optional<int32_t> id = series.lanes.at(lane_of(space)).last_id) ids.push_back(*id);
+  }
+  return ids;
+}
+
+void Slots::resume(KeySpaceId space, const std::vector<int32_t>& last_ids, uint64_t chance) {
+  if (space != kDefaultSpace && !shift_) shift_ = chance % kSeriesLength;
+  absl::btree_set<uint32_t> saved;
+  for (const int32_t id : last_ids) {
+    if (!can_spell(id) || !saved.insert(slot_of(id)).second) continue;
+    // A lane with ids of its own goes half way round at most, or those would come back soon.
+    std::optional<int32_t>& last = series_[slot_of(id)].lanes.at(lane_of(space)).last_id;
+    if (pass(id, space, last ? kSeriesLength / 2 : kSeriesLength)) last = id;
+  }
+  if (space != kDefaultSpace) return;
+  // A snapshot of 0.6.0 has no last ids, and every cluster begins this space's alike. So each other series
+  // goes on at a random place in its second quarter, unless it is further already.
+  const uint64_t place = kSeriesLength / 4 + chance % (kSeriesLength / 4);
   for (uint32_t index = 0; index < kSeriesCount; ++index) {
-    uint64_t& used = series_[nth_slot(index)].used;
-    used = std::max(used, kSeriesLength / 4 + chance % (kSeriesLength / 4));
+    if (saved.contains(nth_slot(index))) continue;
+    Series& series = series_[nth_slot(index)];
+    skip(series, space, place - std::min(place, step_of(series, space) - offset_));
   }
 }
 
@@ -110,11 +147,11 @@ int32_t Slots::next_id(KeySpaceId space) {
   const uint32_t slot = nth_slot((first_series_ + turn) % kSeriesCount);
 
   Series& series = series_[slot];
-  const uint64_t step = offset_ + shift_of(space) + series.used;
+  const uint64_t step = step_of(series, space);
   const uint64_t sequence = step == 0 ? 0 : kLowestSequence + step % kSeriesLength;
   ++issued_;
   if (++series.used % kSeriesLength == 0) series.rests_until = issued_ + (kSeriesCount - 1) * kSeriesLength;
-  return static_cast<int32_t>(sequence << kSlotBits | slot);
+  return series.lanes.at(lane_of(space)).last_id.emplace(static_cast<int32_t>(sequence << kSlotBits | slot));
 }
 
 uint32_t Slots::take_spare() {

@@ -4,12 +4,22 @@
 #include <absl/container/btree_set.h>
 #include <absl/functional/function_ref.h>
 
+#include <array>
 #include <optional>
 
 #include "model/machine.h"
 #include "sysv/keyspaces/space.h"
 
 namespace keyspan::sysv {
+
+// The default space has one place in a series of ids, and the named ones share another. A restore moves only
+// its own.
+struct SeriesLane {
+  uint64_t lag = 0;  // behind Series::used
+  std::optional<int32_t> last_id;
+
+  KS_FIELDS(lag, last_id)
+};
 
 // Gives out one shard's ids for one kind of object, and the slots by which the *_STAT commands walk over
 // them. All spaces draw on them, so an id names one object in the whole cluster.
@@ -20,6 +30,7 @@ namespace keyspan::sysv {
 class Slots {
  public:
   static constexpr uint32_t kCapacity = 1U << 17;
+  static constexpr uint32_t kSeriesCount = 32;
 
   explicit Slots(const Birth& birth);
 
@@ -32,9 +43,10 @@ class Slots {
   bool claim(int32_t id, KeySpaceId space, absl::FunctionRef<void(int32_t other)> on_move);
   static bool is_id(int32_t number);
 
-  // Every cluster begins the default space's ids alike, and restored data may name ones that were removed. So
-  // each series goes on at a random place in its second quarter, unless it is further already.
-  void skip_early_ids(uint64_t chance);
+  // Restored data may name ids that were removed. So a snapshot keeps the last id of each series, and a
+  // restore goes on behind those.
+  std::vector<int32_t> last_ids(KeySpaceId space) const;
+  void resume(KeySpaceId space, const std::vector<int32_t>& last_ids, uint64_t chance);
 
   void give_back(int32_t id, KeySpaceId space);
 
@@ -49,13 +61,18 @@ class Slots {
   struct Series {
     uint64_t used = 0;
     uint64_t rests_until = 0;  // a value of issued_
+    std::array<SeriesLane, 2> lanes;
 
-    KS_FIELDS(used, rests_until)
+    KS_FIELDS(used, rests_until, lanes)
   };
 
   uint32_t nth_slot(uint32_t index) const { return index * shard_count_ + shard_; }
   bool is_full(KeySpaceId space) const;
   uint64_t shift_of(KeySpaceId space) const { return space == kDefaultSpace ? 0 : shift_.value_or(0); }
+  uint64_t step_of(const Series& series, KeySpaceId space) const;
+  bool can_spell(int32_t id) const;
+  static void skip(Series& series, KeySpaceId space, uint64_t count);
+  bool pass(int32_t id, KeySpaceId space, uint64_t reach);
   void occupy(int32_t id, KeySpaceId space);
   int32_t next_id(KeySpaceId space);
   uint32_t take_spare();

@@ -90,9 +90,10 @@ struct SpaceCall {
   bool resets = false;  // what was set before is forgotten
   uint64_t number = 0;
   uint64_t room = 0;
-  SitePolicy policy;  // that a Commit adds, for root
+  SitePolicy policy;           // that a Commit adds, for root
+  std::vector<uint32_t> pids;  // that a Commit's snapshot names
 
-  KS_FIELDS(verb, name, owner, guests, holder, space, entries, overrides, resets, number, room, policy)
+  KS_FIELDS(verb, name, owner, guests, holder, space, entries, overrides, resets, number, room, policy, pids)
 };
 
 // Both ends are in it.

@@ -257,6 +257,7 @@ Bytes SpaceDirectory::bulletin(uint64_t version) const {
     }
     if (!overrides.empty()) bulletin.spaces.push_back({id, space.record.name, std::move(overrides)});
   }
+  bulletin.restored_pids = restored_pids_.highest();
   return encode(bulletin);
 }
 

@@ -96,6 +96,10 @@ bool SpaceDirectory::run(const Call& call, const StepContext& context) {
     for (const Verb verb : {Verb::Restore, Verb::Commit}) cancel(call.from, verb, request.number, context);
     const size_t ended = end_restores(call.from, request.number, request.verb == Verb::Commit, context);
     if (ended != 0 && who.uid == kRoot) add_policy(request.policy);
+    if (ended != 0 && !request.pids.empty()) {
+      for (const uint32_t pid : request.pids) restored_pids_.note(pid);
+      watchers_.outdate();
+    }
     context.reply(call, static_cast<int64_t>(ended));
   } else if (const int error = request_error(request, who)) {
     context.reply(call, -error);

@@ -9,6 +9,7 @@
 #include "sysv/keyspaces/space_uses.h"
 #include "sysv/keyspaces/watchers.h"
 #include "sysv/quota/memory_ledger.h"
+#include "sysv/snapshots/named_pids.h"
 
 namespace keyspan::sysv {
 
@@ -83,7 +84,8 @@ class SpaceDirectory {
   }
 
   KS_FIELDS(last_id_, ids_, spaces_, made_by_, made_by_users_, sweeps_, removers_, policy_, watchers_,
-            last_version_, configs_, change_, waiting_, freezers_, remains_, is_inheriting_, unreminded_)
+            last_version_, configs_, change_, waiting_, freezers_, remains_, is_inheriting_, unreminded_,
+            restored_pids_)
 
  private:
   using Restore = SpaceRestore;
@@ -150,6 +152,7 @@ class SpaceDirectory {
   std::map<KeySpaceId, SpaceRemains> remains_;
   bool is_inheriting_ = false;
   std::vector<std::pair<Origin, CallId>> unreminded_;
+  NamedPids restored_pids_;
 };
 
 }  // namespace keyspan::sysv

@@ -84,12 +84,13 @@ struct Bulletin {
   };
 
   uint64_t version = 0;
-  std::vector<Entry> spaces;       // that override anything
-  KeySpaceId applicant = 0;        // the next Watch is to say how large a quota this one could have
-  uint64_t wanted = 0;             // by it, if that is more than it has
-  std::vector<KeySpaceId> living;  // all spaces, if `wanted` is set
+  std::vector<Entry> spaces;            // that override anything
+  KeySpaceId applicant = 0;             // the next Watch is to say how large a quota this one could have
+  uint64_t wanted = 0;                  // by it, if that is more than it has
+  std::vector<KeySpaceId> living;       // all spaces, if `wanted` is set
+  std::vector<uint32_t> restored_pids;  // see NamedPids
 
-  KS_FIELDS(version, spaces, applicant, wanted, living)
+  KS_FIELDS(version, spaces, applicant, wanted, living, restored_pids)
 };
 
 }  // namespace keyspan::sysv

@@ -152,7 +152,22 @@ struct Maker {
   KS_FIELDS(segment, ip, port)
 };
 
-using Record =
-    std::variant<End, Space, Set, Queue, Messages, Segment, Pages, Part, Memo, File, Device, Policy, Maker>;
+// The last pid that each node had given out.
+struct LastPids {
+  std::vector<uint32_t> pids;
+
+  KS_FIELDS(pids)
+};
+
+// The last id of each of one shard's series, for one kind of object.
+struct LastIds {
+  uint8_t kind = 0;
+  std::vector<int32_t> ids;
+
+  KS_FIELDS(kind, ids)
+};
+
+using Record = std::variant<End, Space, Set, Queue, Messages, Segment, Pages, Part, Memo, File, Device,
+                            Policy, Maker, LastPids, LastIds>;
 
 }  // namespace keyspan::snapshot

@@ -322,6 +322,12 @@ std::vector<snapshot::Record> ShardSnapshots::records_of(const Copy& order, Copy
     if (const std::optional<Address>& maker = segment.maker())
       records.emplace_back(snapshot::Maker{segment.header.id, maker->ip, maker->port});
   });
+  const auto save_last_ids = [&](Kind kind, std::vector<int32_t> ids) {
+    if (!ids.empty()) records.emplace_back(snapshot::LastIds{static_cast<uint8_t>(kind), std::move(ids)});
+  };
+  save_last_ids(Kind::Set, contents_.sets.last_ids(who.space));
+  save_last_ids(Kind::Queue, contents_.queues.last_ids(who.space));
+  save_last_ids(Kind::Segment, contents_.segments.last_ids(who.space));
   contents_.memos.save_to(records, who.space);
   if (status.is_forbidden) records.clear();
   return records;
@@ -397,11 +403,12 @@ bool ShardSnapshots::configure(const SpaceConfig& config, const StepContext& con
       if (saved.first == Kind::Queue) contents_.queues.discard(id, context);
       if (saved.first == Kind::Segment) contents_.segments.discard(id, context);
     }
-  } else if (ends && config.space == kDefaultSpace) {
-    contents_.memos.restore(restore->second.memos);
-    contents_.sets.skip_early_ids(context);
-    contents_.queues.skip_early_ids(context);
-    contents_.segments.skip_early_ids(context);
+  } else if (ends) {
+    if (config.space == kDefaultSpace) contents_.memos.restore(restore->second.memos);
+    auto& last_ids = restore->second.last_ids;
+    contents_.sets.resume_ids(config.space, last_ids[Kind::Set], context);
+    contents_.queues.resume_ids(config.space, last_ids[Kind::Queue], context);
+    contents_.segments.resume_ids(config.space, last_ids[Kind::Segment], context);
   }
   if (ends) restores_.erase(restore);
   if (config.restore != 0) restores_[config.space].number = config.restore;
@@ -467,6 +474,10 @@ Done ShardSnapshots::adopt(const Adopt& order, const StepContext& context) {
             contents_.segments.amend(id->second, context, [&](Segment& segment) {
               segment.restore_maker({maker.ip, maker.port});
             });
+            return Done{};
+          },
+          [&](const snapshot::LastIds& last) {
+            restore->second.last_ids[static_cast<Kind>(last.kind)] = last.ids;
             return Done{};
           },
           [&](const snapshot::Memo& memo) {

@@ -89,8 +89,9 @@ class ShardSnapshots {
     uint64_t number = 0;
     std::map<std::pair<Kind, int32_t>, int32_t> ids;  // of the objects so far, by those in the snapshot
     Memos memos;  // the default space's wait here for the commit, since that space outlives an abort
+    std::map<Kind, std::vector<int32_t>> last_ids;
 
-    KS_FIELDS(number, ids, memos)
+    KS_FIELDS(number, ids, memos, last_ids)
   };
 
   bool must_wait(const Call& call) const;

@@ -47,6 +47,12 @@ ShardId Vetting::admit(const snapshot::Record& record) {
                           return admit_object(Kind::Segment, segment.identity, segment.size);
                         },
                         [&](const snapshot::Maker& maker) { return shard_of_id(settings_, maker.segment); },
+                        [&](const snapshot::LastIds& last) {
+                          require_possible(last.kind <= static_cast<uint8_t>(Kind::Segment) &&
+                                               !last.ids.empty() && last.ids.size() <= Slots::kSeriesCount,
+                                           "impossible last ids");
+                          return shard_of_id(settings_, last.ids.front());
+                        },
                         [&](const snapshot::Memo& memo) { return shard_of(Memo{memo.name}); },
                         [&](const snapshot::File& file) {
                           require_allowed(is_root(), "the cluster's records of files");
