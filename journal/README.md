@@ -791,3 +791,4 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [Stops wait for an agent that the council refuses](bugs/refused-agent-holds-stop.md)
 - [A cluster that was stopped one by one needs the substitutes' logs](bugs/restart-needs-substitutes-logs.md)
 - [An agent that had never joined ignored SIGTERM for 31 s](bugs/unjoined-stop-waits.md)
+- [`space list` counted sleeping senders against the quota](bugs/list-charges-sleepers-to-quota.md)
