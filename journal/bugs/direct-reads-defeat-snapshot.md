@@ -6,7 +6,7 @@ A model tester found this in 0.6.0.
 
 **Cause.** A read had pinned some pages and needed the next, which the hold refused. The hold waited for the pinned ones.
 
-**Fix.** From the second try on, every node closes a gate before the hold. A write fault passes it only if the page before is pinned, or the one that its thread last got, and it maps only its own page. So an open read goes on until it holds nothing, and a new one waits at its first page. The shards are flushed until none finds a write right, and only then held. The gate only delays faults, and opens by itself when the try ends, so it has no part in the snapshot's exactness.
+**Fix.** Once a hold of the pages has timed out, every node closes a gate before the next. A write fault passes it only if the page before is pinned, or the one that its thread last got, and it maps only its own page. So an open read goes on until it holds nothing, and a new one waits at its first page. The shards are flushed until none finds a write right, and only then held. The gate only delays faults, and opens by itself when the try ends, so it has no part in the snapshot's exactness.
 
 **Test.** tests/clients/test_snapshot_transfers.py, with one buffer and with 16. Without the fix both fail after 50 s.
 

@@ -99,26 +99,29 @@ void SpaceCopy::hold() {
 }
 
 // A transfer that has pinned one page and needs the next would wait for the hold, and the hold for it. The
-// gate takes a word with every node, so the first try goes without.
+// gate takes a word with every node, so it is used only after such a wait.
 void SpaceCopy::hold_pages(const std::function<void()>& next) {
   const auto hold = [this, next] {
+    is_hold_unanswered_ = true;
     ask_pages(PageStep::Hold, {}, [this, next](const Answers&) {
+      is_hold_unanswered_ = false;
       open_gate();
       next();
     });
   };
-  if (longest_hold_ == kFirstHold || !options_.gate) return hold();
+  if (!is_hold_unanswered_ || !options_.gate) return hold();
   has_closed_gate_ = true;
   options_.gate(segments_, retry_at_ - clock_.now(), [this, attempt = std::weak_ptr(attempt_), hold] {
-    if (!attempt.expired()) await_transfers(hold);
+    if (!attempt.expired()) await_transfers(retry_at_ - longest_hold_ / 4, hold);
   });
 }
 
-// Only a page with a write right can be pinned for a transfer into it.
-void SpaceCopy::await_transfers(const std::function<void()>& next) {
-  ask_pages(PageStep::Flush, {}, [this, next](const Answers& answers) {
+// Only a page with a write right can be pinned for a transfer into it. But writers may keep coming, as to new
+// segments, which have no gate.
+void SpaceCopy::await_transfers(Time until, const std::function<void()>& next) {
+  ask_pages(PageStep::Flush, {}, [this, until, next](const Answers& answers) {
     const auto had_writers = [](const auto& each) { return each.second.had_writers; };
-    std::ranges::any_of(answers, had_writers) ? await_transfers(next) : next();
+    std::ranges::any_of(answers, had_writers) && clock_.now() < until ? await_transfers(until, next) : next();
   });
 }
 

@@ -65,7 +65,7 @@ class SpaceCopy {
   void bar_locks(std::vector<int32_t> holders);
   void hold();
   void hold_pages(const std::function<void()>& next);
-  void await_transfers(const std::function<void()>& next);
+  void await_transfers(Time until, const std::function<void()>& next);
   void open_gate();
   void take_objects(const Statuses& directory);
   void take_pages(const sysv::SpaceRecord& space, const Statuses& objects);
@@ -91,6 +91,7 @@ class SpaceCopy {
   std::shared_ptr<bool> attempt_;
   std::set<ShardId> page_shards_;  // that take part
   std::set<pages::SegmentId> segments_;
+  bool is_hold_unanswered_ = false;  // the last one of the pages
   bool has_closed_gate_ = false;
   Duration longest_hold_;
   bool has_transits_ = false;
