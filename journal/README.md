@@ -792,3 +792,4 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A cluster that was stopped one by one needs the substitutes' logs](bugs/restart-needs-substitutes-logs.md)
 - [An agent that had never joined ignored SIGTERM for 31 s](bugs/unjoined-stop-waits.md)
 - [`space list` counted sleeping senders against the quota](bugs/list-charges-sleepers-to-quota.md)
+- [A snapshot's second try waited for writers that had no gate](bugs/new-segments-defeat-snapshot.md)
