@@ -259,6 +259,11 @@ const std::map<std::string, std::function<long(long page, long value)>> kCommand
     // The kernel reads the page. The answer is 0 or -errno.
     {"send",
      [](long page, long) { return std::min(0L, raw(SYS_write, memfd_create("sink", 0), &word(page), 4)); }},
+    {"go-on-in-namespace",
+     [](long, long) {
+       if (unshare(CLONE_NEWPID) != 0 || fork() != 0) _exit(wait(nullptr) < 0 ? 1 : 0);
+       return 0;
+     }},
     // Keeps the page changing, so that it is never saved.
     {"churn",
      [](long page, long value) {

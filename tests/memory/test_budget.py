@@ -155,10 +155,10 @@ def test_a_sparse_segment_may_be_far_larger_than_memory(small):
     assert run(small, 1, HOG, "check", 1, 16384, stride) == (16384, "ok")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: skipped-pages-are-charged")
-def test_a_writer_of_every_other_page_pays_only_for_those():
+@pytest.mark.parametrize("stride", [2, 3])
+def test_a_writer_that_skips_pages_pays_only_for_the_others(stride):
     with LocalCluster(3) as cluster:
-        cluster.run(0, [BIN / "memory_hog", "fill", 1, 4 * PAGES_PER_MB, 2])
+        cluster.run(0, [BIN / "memory_hog", "fill", 1, 4 * PAGES_PER_MB, stride])
         assert sum(node["used_bytes"] for node in memory(cluster)) == pytest.approx(2 * 4 * MB, rel=0.25)  # two copies
 
 

@@ -1,12 +1,14 @@
 """A read-only attachment is a private mapping, in which a driver's long pin leaves copies that go stale."""
 
 import contextlib
+import select
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from localcluster import BIN, LocalCluster, eventually
-from puppet import Puppet
+from puppet import Puppet, host_pid
 
 SHM_RDONLY = 0o10000
 AS_NOBODY = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]
@@ -77,17 +79,54 @@ def test_a_process_is_killed_for_a_copy_of_a_page_that_never_goes_quiet(cluster)
     eventually(lambda: "going stale" in copier.errors())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: pinned-read-only-stale")
 def test_a_copy_of_a_page_that_is_being_written_hides_no_write(cluster):
     writer = Puppet(cluster, 0)
-    assert writer.ask("churn", 700, 0) == 0
     for value in range(1, 21):  # a sweep may come between the copy and the load
         copier = Puppet(cluster, 0, SHM_RDONLY)
+        writer.ask("store", 700, 0)
         copier.ask("load", 700)
         with contextlib.suppress(BrokenPipeError):
             copier.ask("raw-make-copy", 700)
             writer.ask("store", 700, value)
             assert copier.ask("load", 700) in (value, None)
+
+
+@pytest.mark.parametrize("node", [0, 1], ids=["same node", "other node"])
+def test_a_reader_that_cannot_be_looked_at_misses_no_write(folder, cluster, node):
+    writer, copier = Puppet(cluster, node), Puppet(cluster, 0, SHM_RDONLY, file=folder / "file")
+    copier.ask("load", 700)
+    make_a_copy(copier, 700)
+    gate = folder.with_suffix(".gate")
+    gate.touch()
+    try:
+        assert copier.ask("read-file-under-lock", 0) == 0
+        eventually(folder.with_suffix(".waiting").exists)
+        copier.tell("load-in-child", 700)
+        threads = Path(f"/proc/{host_pid(copier.process, BIN / 'memory_puppet')}/task")
+        eventually(lambda: any("copy_process" in stack.read_text() for stack in threads.glob("*/stack")))
+        writer.tell("store", 700, 7)
+        has_stored = select.select([writer.process.stdout], [], [], 0.5)[0]
+    finally:
+        gate.unlink()
+    assert copier.answer() != 0 or not has_stored
+    assert writer.answer() == 7
+    eventually(lambda: "going stale" in copier.errors())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: pinned-read-only-stale")
+def test_a_copy_in_a_pid_namespace_of_its_own_hides_no_write(cluster):
+    writer, copier = Puppet(cluster, 1), Puppet(cluster, 0, SHM_RDONLY)
+    copier.ask("go-on-in-namespace", 0)
+    copier.ask("raw-make-copy", 700)
+    writer.ask("store", 700, 7)
+    with contextlib.suppress(BrokenPipeError):
+        assert copier.ask("load", 700) in (7, None)
+
+
+def test_spinning_readers_and_writers_take_turns(cluster):
+    script = """$id = shmget(0, 4096, 0600); ($out, $in) = map shmat($id, undef, $_), 0, 010000; $side = fork ? 0 : 1; alarm 60;
+        for (grep $_ % 2 == $side, 0..199) { memread($in, $seen, 0, 1) until $seen eq chr; memwrite($out, chr $_ + 1, 0, 1) } wait"""
+    cluster.run(0, ["perl", "-MIPC::SysV=shmat,memread,memwrite", "-e", script])
 
 
 def test_an_ordinary_user_who_may_write_the_segment_gets_no_private_copy(cluster):

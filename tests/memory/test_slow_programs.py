@@ -2,29 +2,13 @@
 
 import json
 import select
-import subprocess
-import sys
 import time
-from pathlib import Path
 
 import pytest
 from localcluster import eventually
 from puppet import Puppet
 
-FUSE_FILE = Path(__file__).resolve().parents[1] / "clients" / "fuse_file.py"
 PAST_THE_LEASE = 4
-
-
-@pytest.fixture
-def folder(tmp_path):
-    """Its files cannot be read while the file `gate` exists beside it."""
-    mounted = tmp_path / "slow"
-    mounted.mkdir()
-    with subprocess.Popen([sys.executable, FUSE_FILE, mounted, __file__], stdout=subprocess.PIPE, text=True) as server:
-        assert server.stdout.readline() == "mounted\n"
-        yield mounted
-        server.kill()
-    subprocess.run(["umount", "--lazy", mounted], check=True)
 
 
 @pytest.mark.parametrize("heap_megabytes", [1, 4096])

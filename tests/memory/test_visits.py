@@ -40,9 +40,35 @@ void* side(void* is_light) {
     else usleep(rand() % 200), outside = lap, syscall(SYS_membarrier, MEMBARRIER_CMD_PRIVATE_EXPEDITED, 0, 0), seen_inside = *page;
   }
 }
+int id;
+long* volatile lock;
+void* spin(void* unused) {
+  for (;; pthread_barrier_wait(&step)) {
+    pthread_barrier_wait(&step);
+    if (!sigsetjmp(refused, 1)) __asm__ volatile("1: mov $1, %%eax; xchg %%rax, (%0); test %%rax, %%rax; jnz 1b" : : "r"(lock) : "rax", "memory", "cc");
+  }
+}
+void* forbid_and_unlock(void* unmaps) {
+  for (; lap < 60; ++lap, usleep(20000)) {
+    lock = shmat(id, 0, 0), *page = 1;
+    pthread_barrier_wait(&step), usleep(3000);
+    if (unmaps) mmap(lock, 4096, PROT_NONE, MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    else mprotect(lock, 4096, PROT_READ);
+    *page = 0;
+    pthread_barrier_wait(&step);
+    if (*page) exit(1);
+  }
+  exit(0);
+}
 int main(int argc, char** argv) {
-  page = shmat(shmget(atoi(argv[1]), 4096, IPC_CREAT | 0600), 0, 0);
+  page = shmat(id = shmget(atoi(argv[1]), 4096, IPC_CREAT | 0600), 0, 0);
   const char mode = *argv[2];
+  if (mode == 'p' || mode == 'u') {
+    signal(SIGSEGV, on_fault), pthread_barrier_init(&step, 0, 2);
+    pthread_create(&(pthread_t){0}, 0, spin, 0);
+    pthread_create(&(pthread_t){0}, 0, forbid_and_unlock, (void*)(long)(mode == 'u'));
+    pause();
+  }
   if (mode == 'h') while (!page[101]) ++page[100], usleep(4000);
   if (mode == 'w') while (!page[101]) usleep(400);
   if (mode == 'e') page[101] = 1, printf("%ld", *page);
@@ -82,6 +108,11 @@ def test_a_restartable_sequence_loses_no_addition(cluster, tmp_path):
 
 def test_no_load_passes_a_siblings_membarrier(cluster, tmp_path):
     assert visit(cluster, tmp_path, 2, [["barrier"]])[0] == {0}
+
+
+@pytest.mark.parametrize(("key", "way"), [(4, "protect"), (5, "unmap")])
+def test_no_store_lands_after_a_sibling_has_forbidden_it(cluster, tmp_path, key, way):
+    assert visit(cluster, tmp_path, key, [[way]]) == ({0}, 0)
 
 
 def test_a_protection_key_forbids_a_store(cluster, tmp_path):

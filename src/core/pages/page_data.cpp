@@ -6,11 +6,8 @@
 #include <cstring>
 
 namespace keyspan::pages {
-namespace {
 
 bool is_zero(const char* page) { return page[0] == 0 && std::memcmp(page, page + 1, kPageSize - 1) == 0; }
-
-}  // namespace
 
 PageData PageData::blank(const PageSet& pages, Block& block) {
   if (pages.none()) return {};

@@ -37,4 +37,6 @@ struct PageData {
 // For guessing whether a page has changed.
 uint64_t hash_of(std::string_view page);
 
+bool is_zero(const char* page);
+
 }  // namespace keyspan::pages

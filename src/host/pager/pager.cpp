@@ -19,6 +19,7 @@ struct Pager::Parts final : os::Task {
     spaces.on_trap = std::bind_front(&NodeMemory::on_trap, &memory);
     spaces.on_shift = std::bind_front(&FutexWatch::on_shift, &futexes);
     spaces.on_gone = std::bind_front(&AttachServer::on_gone, &attach_server);
+    spaces.await_remote_execs = std::bind_front(&RemoteExecs::await, &memory.execs());
     LockWatch::prepare();
     loop.add(*this);
   }

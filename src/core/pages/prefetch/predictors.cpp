@@ -23,6 +23,11 @@ constexpr uint64_t kLengthToRecall = kExtentPages / 2;
 // Pages from a fault.
 constexpr uint64_t kMostTakenBack = 2 * uint64_t{kExtentPages};
 
+// What any guess may map. For blank pages, see Fills.
+PageSet fit_to_map(const Holding& holding, Access access) {
+  return access == Access::Read ? holding.held : holding.writable & (holding.nonblank | holding.open);
+}
+
 }  // namespace
 
 Predictors::Predictors(const CacheOptions& options, const Clock& clock, Holdings& holdings, DwellTimes& holds,
@@ -292,7 +297,8 @@ std::optional<Trail::Shown> Predictors::choose_proven(const Holding& holding, co
 
 // A fault costs as much as mapping a hundred pages. So where nothing is to be learnt from the next one, the
 // whole run around it is mapped.
-Trail::Shown Predictors::choose(const Holding& holding, const Fault& fault, const Scan* scan) {
+Trail::Shown Predictors::choose(const Holding& holding, const Fault& fault, const Scan* scan,
+                                const PageSet& writable) {
   const unsigned place = place_of(fault.page);
   if (fault.access == Access::Write && holding.kept.has(place))
     return {
@@ -319,7 +325,7 @@ Trail::Shown Predictors::choose(const Holding& holding, const Fault& fault, cons
   const Trail::Shown shown =
       known ? Trail::Shown{holding.held.run_around(place) & before_stop &
                            (holding.id.clip(scan->row_ahead(0)) | PageSet::of(place))}
-            : trail.show(fault, holding.held & before_stop, (holding.writable - holding.kept) & before_stop);
+            : trail.show(fault, holding.held & before_stop, (writable - holding.kept) & before_stop);
   trail.note(holding.id, shown.pages, shown.access, sharing_.foreign(holding.id), clock_.now());
   return shown;
 }
@@ -328,12 +334,21 @@ Predictors::Exposed Predictors::expose_around(Holding& holding, const Fault& fau
   const auto found = threads_.find(fault.thread);
   Scan* scan = found == threads_.end() ? nullptr : found->second.scans.at(fault);
   const bool followed = is_followed(holding, fault);
-  const auto [chosen, access] = choose(holding, fault, scan);
+  PageSet writable = fit_to_map(holding, Access::Write);
+  Fills* fills =
+      fault.access == Access::Write && !writable.has(place_of(fault.page)) && found != threads_.end()
+          ? &found->second.fills
+          : nullptr;
+  if (fault.access == Access::Write)
+    writable |= holding.writable &
+                holding.id.clip(fills != nullptr ? fills->allow(fault, holdings_) : PageRange{fault.page, 1});
+  const auto [chosen, access] = choose(holding, fault, scan, writable);
   const PageSet pages = saver_.writers().worth_mapping(fault, holding.id, chosen);
   expose(holding, fault, pages, access);
   holds_.passes().on_mapped(fault, pages, access, clock_.now());
   std::vector<PageRange> ranges = holding.id.ranges(pages, place_of(fault.page));
   PageRange usable = ranges.front();
+  if (fills != nullptr) fills->on_opened(usable);
   if (access == Access::Write) add_overlap(fault, ranges.front());
   const unsigned end = holding.allowing(access).run_end(place_of(fault.page));
   const PageIndex reach =
@@ -420,7 +435,7 @@ void Predictors::add_rows(const Fault& fault, const Scan& scan, std::vector<Page
       Holding* holding = holdings_.find(ExtentId::of(scan.segment(), row.first));
       if (holding == nullptr || ranges.size() >= kMaxRanges || pages >= most) return;
       const PageSet part = holding->id.clip(row);
-      if (!holding->allowing(access).covers(part)) return;
+      if (!fit_to_map(*holding, access).covers(part)) return;
       expose_and_note(*holding, fault, part, access);
       ranges.push_back({row.first, part.count()});
       pages += part.count();

@@ -3,6 +3,7 @@
 #include <list>
 #include <map>
 
+#include "pages/prefetch/fills.h"
 #include "pages/prefetch/prefetcher.h"
 #include "pages/prefetch/random_reads.h"
 #include "pages/prefetch/scan.h"
@@ -72,6 +73,7 @@ class Predictors {
 
  private:
   struct Thread {
+    Fills fills;
     Scans scans;
     Time last_fault;
     Time released;
@@ -92,7 +94,7 @@ class Predictors {
   void expose(Holding& holding, const Fault& fault, const PageSet& pages, Access access);
   void expose_and_note(Holding& holding, const Fault& fault, const PageSet& pages, Access access);
   bool is_followed(const Holding& holding, const Fault& fault) const;
-  Trail::Shown choose(const Holding& holding, const Fault& fault, const Scan* scan);
+  Trail::Shown choose(const Holding& holding, const Fault& fault, const Scan* scan, const PageSet& writable);
   void bridge_gaps(const Fault& fault, std::vector<PageRange>& ranges);
   void add_overlap(const Fault& fault, PageRange& range);
   void add_neighbours(const Fault& fault, std::vector<PageRange>& ranges);

@@ -106,5 +106,16 @@ TEST_F(LazyRelease, OfAChildSavesThePrivateRunThatItInherited) {
   EXPECT_FALSE(cache.has_unsaved_writes());
 }
 
+TEST_F(LazyRelease, AtAnExitWaitsForAPrivateRunThatIsOnItsWay) {
+  make_private();
+  cache.save_writes([] {});
+  ASSERT_TRUE(cluster.run_until([&] { return at_risk() == 0; }));
+  ASSERT_TRUE(cache.has_unsaved_writes());
+  cache.begin_call({.thread = 1, .process = 1}, [] {});
+  cache.on_unmapped(1, segment);
+  cluster.await([&](const auto& done) { cache.release(0, done); });
+  EXPECT_FALSE(cache.has_unsaved_writes());
+}
+
 }  // namespace
 }  // namespace keyspan::pages

@@ -58,6 +58,21 @@ TEST(Rationing, UnusedGuessesAndFreedPagesAreRefunded) {
   EXPECT_EQ(cluster.charged, 0);
 }
 
+TEST(Rationing, SkippedPagesCostAtMostAnEighthOfTheRunBeforeThem) {
+  constexpr uint64_t kSparse = 2 * kExtent;
+  for (const auto& [dense, stride, value] : std::to_array<std::array<uint64_t, 3>>(
+           {{0, 2, 1}, {0, 3, 1}, {0, 2, 0}, {0, 1, 0}, {1024, 2, 1}, {1024, 2, 0}})) {
+    TestCluster cluster(1);
+    const SegmentId segment = cluster.add_segment(16 * kExtent);
+    for (PageIndex page = 0; page < dense + kSparse * stride; page += page < dense ? 1 : stride)
+      cluster.store(0, segment, page, value);
+    cluster.save(0);
+    const uint64_t charged = cluster.charged / kPageSize;
+    EXPECT_GE(charged, dense + kSparse) << stride << ' ' << value;
+    EXPECT_LE(charged, dense + dense / 8 + kSparse + 4) << stride << ' ' << value;  // with the records
+  }
+}
+
 // Garbage that is only imagined would have each shard copy the extent after every rewrite.
 TEST(Rationing, OnlyPagesThatShareStorageWithLiveOnesAreGarbage) {
   TestCluster cluster(1, {.quiet = 1h});

@@ -213,8 +213,12 @@ bool Releaser::is_exposed(uint32_t id) {
     const Holding* holding = holdings_.find(entry.first);
     return holding != nullptr && (holding->kept & entry.second.written).any();
   });
-  if (!exposed) process->second.kept = {};
-  return exposed;
+  if (exposed) return true;
+  // They may still be on their way.
+  for (const auto& [extent, part] : process->second.kept.parts())
+    process->second.unsaved[extent] = outbox_.mark();
+  process->second.kept = {};
+  return false;
 }
 
 void Releaser::clear() {

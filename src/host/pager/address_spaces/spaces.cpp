@@ -25,6 +25,7 @@ constexpr size_t kEventsPerTurn = 32;
 constexpr Duration kLookAtLate = 500us;
 constexpr size_t kFewChanges = 16;
 constexpr int kMaxComplaints = 3;
+constexpr Duration kTimeToTell = 500ms;
 
 // Of one process. It needs a second only if another process keeps its old memory through an exec.
 constexpr int kMaxGuards = 8;
@@ -160,7 +161,18 @@ void Spaces::complain(AddressSpaceId id, const std::string& text) {
   if (entry.complaints == kMaxComplaints) return;
   ++entry.complaints;
   spdlog::warn("process {}: {}", entry.owner.pid, text);
-  if (entry.owner.process != 0) tell(entry.owner.pidfd, text);
+  if (entry.owner.process != 0) entry.told = tell(entry.owner.pidfd, text);
+}
+
+bool Spaces::announce_kill(AddressSpaceId id, const std::string& why) {
+  Entry& entry = entries_.at(id);
+  if (entry.doomed_at == kNever) {
+    entry.doomed_at = wiring_.now();
+    entry.complaints = 0;
+    complain(id, "killed: " + why);
+  }
+  return !entry.told.valid() || entry.told.wait_for(0s) == std::future_status::ready ||
+         wiring_.now() - entry.doomed_at > kTimeToTell;
 }
 
 // Nothing but its end frees a process's tables. The largest of the largest user's goes first.
@@ -183,11 +195,9 @@ void Spaces::limit_tables(int64_t most) {
     total -= largest.key();
     staying -= largest.key();
     entry.is_too_large = true;
-    entry.complaints = 0;
-    complain(
-        entry.space->id(),
-        "killed: page tables for segments do not fit under the memory limit of the agent's cgroup; raise "
-        "that limit, or run fewer processes on this node");
+    announce_kill(entry.space->id(),
+         "page tables for segments do not fit under the memory limit of the agent's cgroup; raise "
+         "that limit, or run fewer processes on this node");
     os::send_signal(entry.owner.pidfd, SIGKILL);
   }
 }
@@ -377,7 +387,8 @@ void Spaces::answer_when_settled(AddressSpaceId id, Bell bell) {
   if (bell == Bell::Save) return settle();
   const auto count = [this, settle, pid = entry->second.owner.pid] { segments_.when_counted(pid, settle); };
   const std::optional<int32_t> forker = std::exchange(entry->second.forker, std::nullopt);
-  forker ? segments_.when_counted(*forker, count) : count();
+  await_remote_execs(id,
+                     [this, forker, count] { forker ? segments_.when_counted(*forker, count) : count(); });
 }
 
 void Spaces::publish(Entry& entry, Ending ended) {

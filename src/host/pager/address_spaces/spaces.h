@@ -8,6 +8,7 @@
 #include <array>
 #include <deque>
 #include <functional>
+#include <future>
 
 #include "pager/address_spaces/abandoned_spaces.h"
 #include "pager/address_spaces/kill_switch.h"
@@ -39,6 +40,7 @@ class Spaces final : public programs::ProcessObserver {
   std::function<void(Space&, const Mapping&, const Trap&)> on_trap;
   std::function<void(Space&)> on_shift;  // just before it follows its events
   std::function<void(AddressSpaceId)> on_gone;
+  std::function<void(AddressSpaceId, std::function<void()>)> await_remote_execs;  // RemoteExecs::await
 
   // Takes charge of a process's address space. Returns 0 or an errno.
   int add(const programs::Identity& who, Userfault userfault, uint64_t door);
@@ -60,6 +62,9 @@ class Spaces final : public programs::ProcessObserver {
 
   // Logs a line, and writes it to the process's standard error. Only the first few of each process.
   void complain(AddressSpaceId id, const std::string& text);
+
+  // Complains once, even after those few. True when the process may be killed: one that is dying cannot be told.
+  bool announce_kill(AddressSpaceId id, const std::string& why);
 
   // See Pager::limit_page_tables.
   void limit_tables(int64_t most);
@@ -115,8 +120,10 @@ class Spaces final : public programs::ProcessObserver {
     bool was_identified = false;
     bool muted = false;
     bool is_too_large = false;  // its owner was killed for its page tables
-    bool rings_again = false;   // for a recount, since its own survey kept the answer from it
-    bool surveyed = false;      // since its events were last read
+    Time doomed_at = kNever;
+    std::future<void> told;  // of its last complaint
+    bool rings_again = false;  // for a recount, since its own survey kept the answer from it
+    bool surveyed = false;     // since its events were last read
     int complaints = 0;
 
     // Since the space last settled.

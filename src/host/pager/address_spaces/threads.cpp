@@ -52,9 +52,9 @@ std::optional<uint64_t> turns_of(pid_t thread) {
 }
 
 // Standard error may be a full pipe or a stopped terminal, so another thread does the writing.
-void tell(int pidfd, const std::string& text) {
+std::future<void> tell(int pidfd, const std::string& text) {
   static std::atomic<int> writers = 0;
-  if (writers >= kMaxWriters) return;
+  if (writers >= kMaxWriters) return {};
   const auto task = std::make_shared<std::packaged_task<void()>>([process = os::Fd(dup(pidfd)), text] {
     sigset_t all;
     sigfillset(&all);
@@ -62,7 +62,7 @@ void tell(int pidfd, const std::string& text) {
     os::tell_apart(process.get(), text, os::IfFull::Wait);
     --writers;
   });
-  const std::future<void> written = task->get_future();
+  std::future<void> written = task->get_future();
   ++writers;
   try {
     os::start_thread([&] { return std::thread([task] { (*task)(); }); }).detach();
@@ -70,6 +70,7 @@ void tell(int pidfd, const std::string& text) {
   } catch (const std::system_error&) {
     --writers;
   }
+  return written;
 }
 
 }  // namespace keyspan::pager

@@ -6,6 +6,7 @@
 
 #include <array>
 #include <cstdint>
+#include <future>
 #include <optional>
 #include <string>
 
@@ -28,6 +29,6 @@ std::optional<uint64_t> turns_of(pid_t thread);
 
 // Writes "keyspan: <text>" to a process's standard error, if that can be done. Waits a few milliseconds at
 // most.
-void tell(int pidfd, const std::string& text);
+std::future<void> tell(int pidfd, const std::string& text);
 
 }  // namespace keyspan::pager

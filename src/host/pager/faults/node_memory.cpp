@@ -21,6 +21,7 @@ namespace {
 constexpr unsigned kLoadsToRead = 16;
 constexpr uint64_t kShortestMapperJob = 128;  // pages
 constexpr Duration kBetweenRivals = 1ms;
+constexpr Duration kTurn = 200us;  // see turns_
 
 // An access that crosses into a second page needs both at once, with no attempt at a remote execution in
 // between.
@@ -241,13 +242,52 @@ void NodeMemory::resume(const Fault& fault, std::span<const PageRange> ranges, A
   const auto thread = threads_.find(fault.thread);
   const bool due = is_filled(fault.segment, ranges) || thread == threads_.end() || thread->second.repeating;
   StaleCopies& copies = io_holds_.stale_copies();
+  if (access == Access::Write && copies.has_readers(fault.segment)) {
+    const Site site = locate(fault);
+    if (site.mapping != nullptr && site.mapping->is_private()) return resume(fault, ranges, Access::Read);
+    if (!hide_from_readers(fault, ranges)) return hold_back({fault, access, wiring_.now() + kTurn});
+  }
   const StaleCopies::Ticket look = access == Access::Write ? copies.before_writing(fault.segment, ranges) : 0;
-  if (due && copies.is_done(look)) return map(fault, ranges, access);
+  if (due && copies.is_done(fault.segment, look)) return map(fault, ranges, access);
   fillings_.push_back({fault, {ranges.begin(), ranges.end()}, access, look});
 }
 
+bool NodeMemory::is_anothers_turn(const Fault& fault, Access access) const {
+  const auto turn = turns_.find({fault.segment, fault.page});
+  return turn != turns_.end() && turn->second.first != access && wiring_.now() < turn->second.second;
+}
+
+bool NodeMemory::hide_from_readers(const Fault& fault, std::span<const PageRange> ranges) {
+  return !is_anothers_turn(fault, Access::Write) && std::ranges::all_of(ranges, [&](PageRange range) {
+    return io_holds_.hide_from_readers(fault.segment, range);
+  });
+}
+
+bool NodeMemory::take_from_writers(const Fault& fault) {
+  return !is_anothers_turn(fault, Access::Read) && !must_stay_hidden(fault.segment, {fault.page, 1}) &&
+         io_holds_.take_from_writers(fault.segment, fault.page);
+}
+
+bool NodeMemory::must_stay_hidden(SegmentId segment, PageRange range) const {
+  const auto overlaps = [&](PageRange other) { return overlap(range, other).count != 0; };
+  return io_holds_.stale_copies().is_leaving(segment, range) ||
+         std::ranges::any_of(fillings_, [&](const Filling& filling) {
+           return filling.access == Access::Write && filling.fault.segment == segment &&
+                  std::ranges::any_of(filling.ranges, overlaps);
+         });
+}
+
+bool NodeMemory::is_near_writers(SegmentId segment, PageRange range) const {
+  for (auto extent = pages::ExtentId::of(segment, range.first); extent.first_page() < range.end();
+       ++extent.index) {
+    if (!spaces_.writers().near(segment, extent.first_page()).empty()) return true;
+  }
+  return must_stay_hidden(segment, range);
+}
+
 bool NodeMemory::is_ready(const Filling& filling) const {
-  return io_holds_.stale_copies().is_done(filling.look) && is_filled(filling.fault.segment, filling.ranges);
+  return io_holds_.stale_copies().is_done(filling.fault.segment, filling.look) &&
+         is_filled(filling.fault.segment, filling.ranges);
 }
 
 bool NodeMemory::is_filled(SegmentId segment, std::span<const PageRange> ranges) const {
@@ -270,7 +310,7 @@ pages::Busy NodeMemory::secure(const pages::Leaving& leaving) {
   };
   map_fillings([&](const Filling& filling) {
     return filling.fault.segment == leaving.segment && std::ranges::any_of(filling.ranges, is_leaving) &&
-           io_holds_.stale_copies().is_done(filling.look);
+           io_holds_.stale_copies().is_done(filling.fault.segment, filling.look);
   });
   if (leaving.reason == pages::Leaving::Reason::Recalled) unlocks_.on_recall(leaving);
   lock_turns_.on_leaving(leaving);
@@ -293,16 +333,19 @@ void NodeMemory::map(const Fault& fault, std::span<const PageRange> ranges, Acce
   if (site.mapping == nullptr) return finish(fault, site);
 
   const PageRange alone{fault.page, 1};
+  const bool is_private = site.mapping->is_private() && !site.mapping->is_view;
+  if (is_private &&
+      std::ranges::any_of(ranges, std::bind_front(&NodeMemory::is_near_writers, this, fault.segment))) {
+    if (!take_from_writers(fault)) return hold_back({fault, access, wiring_.now() + kTurn, true});
+    ranges = {&alone, 1};
+  }
   const auto is_held_back = [&](PageRange range) {
     return io_holds_.holds_back(fault.segment, range, access);
   };
   const bool is_at_gate = access == Access::Write && gate_.is_closed(fault.segment);
   if (is_at_gate || std::ranges::any_of(ranges, is_held_back)) {
     if (is_at_gate ? !gate_.admit(fault) || io_holds_.holds_back(fault.segment, alone, Access::Read)
-                   : is_held_back(alone)) {
-      held_back_.insert_or_assign({fault.thread, fault.cookie}, HeldBack{fault, access});
-      return;
-    }
+                   : is_held_back(alone)) return hold_back({fault, access});
     ranges = {&alone, 1};
   }
 
@@ -310,6 +353,11 @@ void NodeMemory::map(const Fault& fault, std::span<const PageRange> ranges, Acce
   if (access == Access::Write) {
     for (const PageRange& range : ranges) io_holds_.stale_copies().on_writable(fault.segment, range);
   }
+  if (is_private) {
+    for (const PageRange& range : ranges) io_holds_.stale_copies().on_shown(fault.segment, range);
+  }
+  if ((is_private || access == Access::Write) && io_holds_.stale_copies().has_readers(fault.segment))
+    turns_[{fault.segment, fault.page}] = {access, wiring_.now() + kTurn};
   if (is_worth_a_mapper(fault, ranges) &&
       site.space->grant_aside(mappers_, *site.mapping, fault.page, ranges, access))
     return finish(fault, {});
@@ -461,19 +509,21 @@ bool NodeMemory::deaths_committed() {
 }
 
 bool NodeMemory::can_go_on(const HeldBack& held) const {
-  return !gate_.is_closed(held.fault.segment) &&
-         !io_holds_.holds_back(held.fault.segment, {held.fault.page, 1}, held.access);
+  const PageRange page{held.fault.page, 1};
+  return !gate_.is_closed(held.fault.segment) && !io_holds_.holds_back(held.fault.segment, page, held.access) &&
+         !(held.is_private && must_stay_hidden(held.fault.segment, page));
 }
 
 Time NodeMemory::next_deadline() const {
-  const bool has_news =
-      deaths_settled_ || revival_.has_work() || !execs_to_start_.empty() ||
-      io_holds_.stale_copies().has_work() ||
-      std::ranges::any_of(fillings_, std::bind_front(&NodeMemory::is_ready, this)) ||
-      std::ranges::any_of(held_back_, [&](const auto& entry) { return can_go_on(entry.second); });
-  return has_news ? Time()
-                  : std::min({io_holds_.next_deadline(), gate_.next_deadline(), prover_.next_deadline(),
-                              delayed_.empty() ? kNever : delayed_.begin()->first});
+  if (deaths_settled_ || revival_.has_work() || execs_.has_work() || !execs_to_start_.empty() ||
+      std::ranges::any_of(fillings_, std::bind_front(&NodeMemory::is_ready, this)))
+    return {};
+  Time first = std::min({io_holds_.next_deadline(), io_holds_.stale_copies().next_deadline(),
+                         gate_.next_deadline(), prover_.next_deadline(), delayed_.empty() ? kNever : delayed_.begin()->first});
+  for (const auto& [key, held] : held_back_) {
+    if (can_go_on(held)) first = std::min(first, held.until);
+  }
+  return first;
 }
 
 bool NodeMemory::poll() {
@@ -488,13 +538,15 @@ bool NodeMemory::poll() {
   // The page may have left meanwhile, so the thread must fault again.
   const size_t woken = absl::erase_if(held_back_, [&](const auto& entry) {
     const HeldBack& held = entry.second;
-    if (!can_go_on(held)) return false;
+    if (wiring_.now() < held.until || !can_go_on(held)) return false;
     finish(held.fault, locate(held.fault));
     return true;
   });
   const bool looked = io_holds_.stale_copies().poll();
   const bool mapped = map_fillings(std::bind_front(&NodeMemory::is_ready, this));
-  const bool worked = revival_.poll() || proved || looked || mapped || woken > 0 || !execs_to_start_.empty();
+  const bool answered = execs_.poll();
+  const bool worked =
+      revival_.poll() || answered || proved || looked || mapped || woken > 0 || !execs_to_start_.empty();
   for (const Fault& fault : std::exchange(execs_to_start_, {})) start_remote_exec(fault);
   if (!std::exchange(deaths_settled_, false)) return worked;
   awaiting_deaths_ = false;
@@ -511,6 +563,7 @@ void NodeMemory::sweep() {
   execs_.sweep();
   prover_.sweep();
   lock_turns_.sweep(wiring_.now());
+  absl::erase_if(turns_, [now = wiring_.now()](const auto& turn) { return turn.second.second < now; });
   unlocks_.sweep();
   io_holds_.sweep();
   revival_.sweep();

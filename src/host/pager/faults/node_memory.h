@@ -38,6 +38,7 @@ class NodeMemory final : public pages::Memory {
   void sweep();
   TransferGate& gate() { return gate_; }
   Revival& revival() { return revival_; }
+  RemoteExecs& execs() { return execs_; }
   bool idle() const { return threads_.empty(); }
   bool awaits_pinned_page() const { return io_holds_.is_any_awaited(); }
   bool watches_calls() const { return silence_.is_attached(); }
@@ -113,10 +114,12 @@ class NodeMemory final : public pages::Memory {
     IoHolds::Folios folios;
   };
 
-  // See IoHolds::holds_back and TransferGate.
+  // See IoHolds::holds_back, TransferGate and StaleCopies.
   struct HeldBack {
     pages::Fault fault;
     pages::Access access;
+    Time until;
+    bool is_private = false;
   };
 
   // A fault that has been answered, but whose pages a worker is still storing, or which waits for a look for
@@ -131,6 +134,14 @@ class NodeMemory final : public pages::Memory {
   bool is_ready(const Filling& filling) const;
   bool is_filled(pages::SegmentId segment, std::span<const pages::PageRange> ranges) const;
   void map(const pages::Fault& fault, std::span<const pages::PageRange> ranges, pages::Access access);
+  bool hide_from_readers(const pages::Fault& fault, std::span<const pages::PageRange> ranges);
+  bool take_from_writers(const pages::Fault& fault);
+  bool is_anothers_turn(const pages::Fault& fault, pages::Access access) const;
+  bool must_stay_hidden(pages::SegmentId segment, pages::PageRange range) const;
+  bool is_near_writers(pages::SegmentId segment, pages::PageRange range) const;
+  void hold_back(const HeldBack& held) {
+    held_back_.insert_or_assign({held.fault.thread, held.fault.cookie}, held);
+  }
   bool is_worth_a_mapper(const pages::Fault& fault, std::span<const pages::PageRange> ranges);
   bool map_fillings(absl::FunctionRef<bool(const Filling&)> is_due);
   bool can_go_on(const HeldBack& held) const;
@@ -154,6 +165,8 @@ class NodeMemory final : public pages::Memory {
   TransferGate gate_{wiring_, segments_};
   absl::btree_map<std::pair<uint32_t, uint64_t>, HeldBack> held_back_;  // by thread and cookie
   std::vector<Filling> fillings_;
+  // Until when a page's private readers or its writers keep it, so that neither starves the other.
+  absl::btree_map<std::pair<pages::SegmentId, pages::PageIndex>, std::pair<pages::Access, Time>> turns_;
   UnlockWatch unlocks_{wiring_, segments_};
   LockTurns lock_turns_;
   SavedPages saved_pages_;

@@ -18,11 +18,13 @@ constexpr Duration kLongestTransfer = 2s;
 constexpr size_t kMostOrphans = 1024;
 constexpr size_t kExtentsPerBatch = 32;
 constexpr Duration kSliceOfTurn = 2ms;
+constexpr Duration kBetweenRetries = 1ms;
 constexpr Duration kSliceOfSweep = 10ms;
 
 // The kernel's struct pm_scan_arg and struct page_region, since Linux 6.7.
 constexpr uint64_t kIsFile = 1 << 2;
 constexpr uint64_t kIsPresent = 1 << 3;
+constexpr uint64_t kIsSwapped = 1 << 4;
 struct Region {
   uint64_t start, end, categories;
 };
@@ -36,10 +38,19 @@ struct PagemapScan {
   uint64_t most_regions = 1;
   uint64_t most_pages = 1;
   uint64_t inverted = kIsFile;
-  uint64_t all_of = kIsFile | kIsPresent;
-  uint64_t any_of = 0;
+  uint64_t all_of = kIsFile;
+  uint64_t any_of = kIsPresent | kIsSwapped;
   uint64_t reported = kIsPresent;
 };
+
+// A page that is in swap, or is being moved, counts. The marker that a dropped page leaves looks the same,
+// but for its type. Without CAP_SYS_ADMIN, the type and offset read as 0.
+bool is_private_page(uint64_t pagemap_entry) {
+  constexpr uint64_t kPresent = 4, kSwapped = 2, kMarker = 31;
+  const uint64_t kind = pagemap_entry >> 61;
+  return kind == kPresent ||
+         (kind == kSwapped && (pagemap_entry & kMarker) != kMarker && pagemap_entry << 9 != 0);
+}
 
 // A run of these pages of the extent, of which the process has a copy.
 std::optional<Mapping> find_copy(const os::Fd& pagemap, const Mapping& mapping, pages::PageIndex extent_first,
@@ -63,13 +74,56 @@ std::optional<Mapping> find_copy(const os::Fd& pagemap, const Mapping& mapping, 
 bool has_private_page(const os::Fd& pagemap, uint64_t start, uint64_t end) {
   Region region{};
   PagemapScan scan{.start = start, .end = end, .found = &region};
-  return ioctl(pagemap.get(), _IOWR('f', 16, PagemapScan), &scan) > 0;
+  if (ioctl(pagemap.get(), _IOWR('f', 16, PagemapScan), &scan) <= 0) return false;
+  std::vector<uint64_t> entries((end - region.start) / pages::kPageSize);
+  std::ignore = pread(pagemap.get(), entries.data(), entries.size() * sizeof(uint64_t),
+                      static_cast<off_t>(region.start / pages::kPageSize * sizeof(uint64_t)));
+  return std::ranges::any_of(entries, is_private_page);
 }
 
-void StaleCopies::Search::add(pages::SegmentId segment, pages::PageRange range) {
+void StaleCopies::add(Extents& extents, pages::SegmentId segment, pages::PageRange range) {
   for (auto extent = pages::ExtentId::of(segment, range.first); extent.first_page() < range.end();
        ++extent.index)
-    wanted[{segment, extent.first_page()}] |= extent.clip(range);
+    extents[{segment, extent.first_page()}] |= extent.clip(range);
+}
+
+pages::PageSet StaleCopies::shown(const pages::ExtentId& extent) const {
+  const auto found = shown_.find({extent.segment, extent.first_page()});
+  return found == shown_.end() || !has_readers(extent.segment) ? pages::PageSet() : found->second;
+}
+
+// An earlier look no longer counts.
+void StaleCopies::on_hidden(const pages::ExtentId& extent, const pages::PageSet& pages) {
+  const ExtentKey key{extent.segment, extent.first_page()};
+  shown_[key] -= pages;
+  if (shown_[key].none()) shown_.erase(key);
+  if (const auto found = departures_.find(key); found != departures_.end()) {
+    for (Departure& departure : found->second) departure.pages -= pages;
+  }
+}
+
+void StaleCopies::forget(pages::SegmentId segment) {
+  shown_.erase(shown_.lower_bound({segment, 0}), shown_.upper_bound({segment, UINT64_MAX}));
+}
+
+bool StaleCopies::is_leaving(pages::SegmentId segment, pages::PageRange range) const {
+  for (auto extent = pages::ExtentId::of(segment, range.first); extent.first_page() < range.end();
+       ++extent.index) {
+    const auto found = departures_.find({segment, extent.first_page()});
+    const auto overlaps = [&](const Departure& departure) {
+      return ((departure.pages - shown(extent)) & extent.clip(range)).any();
+    };
+    if (found != departures_.end() && std::ranges::any_of(found->second, overlaps)) return true;
+  }
+  return false;
+}
+
+bool StaleCopies::is_done(pages::SegmentId segment, Ticket ticket) const {
+  for (auto it = doubts_.lower_bound({segment, {}}); it != doubts_.end() && it->first.first == segment;
+       ++it) {
+    if (it->second.ticket <= ticket) return false;
+  }
+  return ticket <= urgent_.done;
 }
 
 bool StaleCopies::has_readers(pages::SegmentId segment) const {
@@ -79,14 +133,14 @@ bool StaleCopies::has_readers(pages::SegmentId segment) const {
 StaleCopies::Ticket StaleCopies::before_writing(pages::SegmentId segment,
                                                 std::span<const pages::PageRange> ranges) {
   if (!has_readers(segment)) return 0;
-  for (const pages::PageRange range : ranges) urgent_.add(segment, range);
+  for (const pages::PageRange range : ranges) add(urgent_.wanted, segment, range);
   const Ticket ticket = urgent_.begun + 1;
   poll();
   return ticket;
 }
 
 void StaleCopies::on_writable(pages::SegmentId segment, pages::PageRange range) {
-  repeated_.add(segment, range);
+  add(repeated_.wanted, segment, range);
 }
 
 bool StaleCopies::is_looking_at(const pages::Leaving& leaving) const {
@@ -94,12 +148,12 @@ bool StaleCopies::is_looking_at(const pages::Leaving& leaving) const {
   if (found == departures_.end()) return false;
   pages::PageSet awaited;
   for (const Departure& departure : found->second) {
-    if (!is_done(departure.ticket)) awaited |= departure.pages;
+    if (!is_done(leaving.segment, departure.ticket)) awaited |= departure.pages;
   }
   return awaited.any() && awaited.covers(leaving.written | leaving.dropped);
 }
 
-// The sweep looks again, for a copy that is made while the pages leave.
+// The sweep looks again, since a pinned page is not hidden.
 pages::PageSet StaleCopies::before_leaving(const pages::Leaving& leaving, const pages::PageSet& pages) {
   if (pages.none() || !has_readers(leaving.segment)) return {};
   const ExtentKey key{leaving.segment, leaving.first};
@@ -114,7 +168,7 @@ pages::PageSet StaleCopies::before_leaving(const pages::Leaving& leaving, const 
   }
   pages::PageSet unseen = pages;
   for (Departure& departure : departures) {
-    if (!is_done(departure.ticket)) continue;
+    if (!is_done(leaving.segment, departure.ticket)) continue;
     unseen -= departure.pages;
     departure.pages -= pages;
   }
@@ -122,26 +176,65 @@ pages::PageSet StaleCopies::before_leaving(const pages::Leaving& leaving, const 
   return unseen;
 }
 
+Time StaleCopies::next_deadline() const {
+  if (urgent_.has_work()) return {};
+  return doubts_.empty() ? kNever : next_retry_;
+}
+
+// In order. A child inherits its parent's copies, so a look also takes in the readers that came during it.
+std::vector<AddressSpaceId> StaleCopies::readers_after(pages::SegmentId segment,
+                                                       AddressSpaceId newest) const {
+  std::vector<AddressSpaceId> readers;
+  for (const Space* space : segments_.private_users(segment)) {
+    if (space->id() > newest) readers.push_back(space->id());
+  }
+  std::ranges::sort(readers);
+  return readers;
+}
+
+void StaleCopies::add_doubt(AddressSpaceId reader, const Doubt& doubt) {
+  Doubt& known = doubts_.try_emplace({doubt.pages.begin()->first.first, reader}, doubt).first->second;
+  known.ticket = std::min(known.ticket, doubt.ticket);
+  for (const auto& [key, pages] : doubt.pages) known.pages[key] |= pages;
+}
+
+void StaleCopies::retry_doubts() {
+  const Time end = wiring_.now() + kSliceOfTurn;
+  for (const auto& [key, doubt] : std::exchange(doubts_, {})) {
+    if (wiring_.now() >= end || !look_at(key.second, doubt.pages)) {
+      add_doubt(key.second, doubt);
+      continue;
+    }
+    const std::vector<AddressSpaceId> newer = readers_after(key.first, doubt.newest);
+    for (const AddressSpaceId reader : newer) add_doubt(reader, {doubt.ticket, newer.back(), doubt.pages});
+  }
+  next_retry_ = wiring_.now() + kBetweenRetries;
+}
+
 bool StaleCopies::poll() {
-  if (!has_work()) return false;
+  if (!doubts_.empty() && wiring_.now() >= next_retry_) retry_doubts();
+  if (!urgent_.has_work()) return false;
   if (std::exchange(turn_, wiring_.loop.turn_time()) != wiring_.loop.turn_time()) spent_ = {};
   if (spent_ >= kSliceOfTurn) return false;
   const Time start = wiring_.now();
-  while (has_work() && spent_ + (wiring_.now() - start) < kSliceOfTurn) step(urgent_);
+  while (urgent_.has_work() && spent_ + (wiring_.now() - start) < kSliceOfTurn) step(urgent_);
   spent_ += wiring_.now() - start;
   return true;
 }
 
-// A process that cannot be looked at just now holds nobody up, and is left to the sweep.
 void StaleCopies::step(Search& search) {
   if (search.readers.empty()) {
     take_batch(search);
   } else {
     if (!look_at(search.readers.back(), search.batch)) {
+      if (&search == &urgent_) add_doubt(search.readers.back(), {search.begun, search.newest, search.batch});
       for (const auto& [key, pages] : search.batch) repeated_.wanted[key] |= pages;
     }
     search.readers.pop_back();
   }
+  if (search.readers.empty())
+    search.readers = readers_after(search.batch.begin()->first.first, search.newest);
+  if (!search.readers.empty()) search.newest = std::max(search.newest, search.readers.back());
   if (search.readers.empty() && search.left.empty()) search.done = search.begun;
 }
 
@@ -156,7 +249,7 @@ void StaleCopies::take_batch(Search& search) {
          search.left.begin()->first.first == segment) {
     search.batch.insert(search.left.extract(search.left.begin()));
   }
-  for (const Space* space : segments_.private_users(segment)) search.readers.push_back(space->id());
+  search.newest = {};
 }
 
 void StaleCopies::on_punched(pages::SegmentId segment, pages::PageIndex first,
@@ -173,7 +266,8 @@ void StaleCopies::sweep() {
   std::erase_if(orphans_, [&](const Orphan& orphan) { return look_at(orphan); });
   absl::erase_if(departures_, [&](auto& entry) {
     std::erase_if(entry.second, [](const Departure& departure) { return departure.expiring; });
-    for (Departure& departure : entry.second) departure.expiring = is_done(departure.ticket);
+    for (Departure& departure : entry.second)
+      departure.expiring = is_done(entry.first.first, departure.ticket);
     return entry.second.empty();
   });
   // What a round could not look at waits for the next sweep.
@@ -202,13 +296,13 @@ bool StaleCopies::refuse(AddressSpaceId id, const Mapping& stale) {
   const std::optional<KernelMapping> mapping = ProcessMappings(owner.host_pid).at(stale.start);
   if (!mapping) return false;
   if (mapping->end == 0 || mapping->writable != 0) return true;
-  spaces_.complain(
-      id, fmt::format("killed: this process has private copies of pages of shared memory segment {}, as "
-                      "when a driver pins a SHM_RDONLY attachment, and they are going stale. Give the "
-                      "driver a private buffer.",
-                      segments_.shmid(stale.segment)));
-  os::send_signal(owner.pidfd, SIGKILL);
-  return true;
+  const bool is_told = spaces_.announce_kill(id,
+               fmt::format("this process has private copies of pages of shared memory segment {}, as "
+                           "when a driver pins a SHM_RDONLY attachment, and they are going stale. Give the "
+                           "driver a private buffer.",
+                           segments_.shmid(stale.segment)));
+  if (is_told) os::send_signal(owner.pidfd, SIGKILL);
+  return is_told;
 }
 
 bool StaleCopies::look_at(AddressSpaceId id, const Extents& batch) {

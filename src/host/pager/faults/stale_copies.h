@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include "pager/address_spaces/spaces.h"
+#include "pages/layout.h"
 
 namespace keyspan::pager {
 
@@ -16,6 +17,10 @@ bool has_private_page(const os::Fd& pagemap, uint64_t start, uint64_t end);
 //   copy of the page, with no fault. Nobody else can take that away, so the process is killed once it is
 //   stale.
 //
+// No such copy is ever read stale. Before a page can change, here or elsewhere, it is *hidden*: taken out of
+// every mapping, so that no new copy can be made without a fault. Then the readers are looked at. And before
+// it is *shown* in a private mapping again, its writers lose their access.
+//
 // A look for such copies takes a time that grows with the readers and the pages, so each turn of the loop
 // does only a slice, and what needs the look waits.
 class StaleCopies {
@@ -25,9 +30,20 @@ class StaleCopies {
 
   using Ticket = uint64_t;  // 0 needs no look
 
+  bool has_readers(pages::SegmentId segment) const;
+
+  // At least the pages that a private mapping has.
+  pages::PageSet shown(const pages::ExtentId& extent) const;
+  void on_shown(pages::SegmentId segment, pages::PageRange range) { add(shown_, segment, range); }
+  void on_hidden(const pages::ExtentId& extent, const pages::PageSet& pages);
+  void forget(pages::SegmentId segment);
+
+  // Showing such a page would undo its look.
+  bool is_leaving(pages::SegmentId segment, pages::PageRange range) const;
+
   // A process wants write access, and may have it once is_done().
   Ticket before_writing(pages::SegmentId segment, std::span<const pages::PageRange> ranges);
-  bool is_done(Ticket ticket) const { return ticket <= urgent_.done; }
+  bool is_done(pages::SegmentId segment, Ticket ticket) const;
 
   // A process has write access to these pages of one extent.
   void on_writable(pages::SegmentId segment, pages::PageRange range);
@@ -41,7 +57,7 @@ class StaleCopies {
   void on_punched(pages::SegmentId segment, pages::PageIndex first, std::span<const PageRefs> folios);
 
   bool poll();
-  bool has_work() const { return urgent_.has_work(); }
+  Time next_deadline() const;
   void sweep();
 
  private:
@@ -57,12 +73,11 @@ class StaleCopies {
 
   // Goes in rounds. Each looks at all that was wanted when it began.
   struct Search {
-    void add(pages::SegmentId segment, pages::PageRange range);
-
     Extents wanted;
     Extents left;                         // of this round
     Extents batch;                        // taken from those, and all of one segment
     std::vector<AddressSpaceId> readers;  // whose turn at the batch is to come
+    AddressSpaceId newest{};
     Ticket begun = 0;
     Ticket done = 0;
 
@@ -75,7 +90,17 @@ class StaleCopies {
     bool expiring = false;  // a sweep has found its look done
   };
 
-  bool has_readers(pages::SegmentId segment) const;
+  // A reader that could not be looked at, as during its fork. Its segment's tickets from this one on wait.
+  struct Doubt {
+    Ticket ticket = 0;
+    AddressSpaceId newest{};
+    Extents pages;
+  };
+
+  static void add(Extents& extents, pages::SegmentId segment, pages::PageRange range);
+  std::vector<AddressSpaceId> readers_after(pages::SegmentId segment, AddressSpaceId newest) const;
+  void add_doubt(AddressSpaceId reader, const Doubt& doubt);
+  void retry_doubts();
   void step(Search& search);
   void take_batch(Search& search);
   bool look_at(const Orphan& orphan);
@@ -89,6 +114,9 @@ class StaleCopies {
   Search urgent_;    // faults and departures wait for it
   Search repeated_;  // for copies that are made later; it advances only in sweeps
   absl::btree_map<ExtentKey, std::vector<Departure>> departures_;  // no two share a page
+  Extents shown_;
+  absl::btree_map<std::pair<pages::SegmentId, AddressSpaceId>, Doubt> doubts_;
+  Time next_retry_;
   Time turn_;
   Duration spent_{};  // on `urgent_` in that turn
 };

@@ -93,6 +93,11 @@ pages::Busy IoHolds::secure(const Leaving& leaving) {
     found = find_after_drain(leaving, leaving.written | leaving.dropped);
   }
   found.busy |= unprotected;
+  found.busy |= hide(leaving, leaving.dropped - found.busy);
+  // Whoever still has one of these can only read it.
+  (leaving.dropped - found.busy).for_each_run([&](unsigned first, unsigned end) {
+    segments_.file(leaving.segment).put_back({leaving.first + first, end - first});
+  });
   pages::Busy busy = note(leaving, found);
   const PageSet unseen =
       stale_copies_.before_leaving(leaving, (leaving.written | leaving.dropped) - found.busy);
@@ -121,6 +126,31 @@ PageSet IoHolds::protect(const Leaving& leaving, const PageSet& pages) {
   // only be stashed.
   const PageSet busy = find_after_drain(leaving, refused).busy;
   return busy | unmap(leaving, refused - busy);
+}
+
+// Returns the pages that are still shown, and not pinned.
+PageSet IoHolds::hide(const Leaving& leaving, const PageSet& pages) {
+  const auto extent = pages::ExtentId::of(leaving.segment, leaving.first);
+  const PageSet shown = pages & stale_copies_.shown(extent);
+  if (shown.none()) return {};
+  const Found found = find(leaving, shown);
+  const PageSet left = found.busy | unmap(leaving, shown - found.busy);
+  stale_copies_.on_hidden(extent, shown - left);
+  return left - found.held_for_io;
+}
+
+bool IoHolds::hide_from_readers(SegmentId segment, PageRange range) {
+  for (auto extent = pages::ExtentId::of(segment, range.first); extent.first_page() < range.end();
+       ++extent.index) {
+    if (hide({segment, extent.first_page()}, extent.clip(range)).any()) return false;
+  }
+  return true;
+}
+
+bool IoHolds::take_from_writers(SegmentId segment, pages::PageIndex page) {
+  const Leaving extent{segment, pages::ExtentId::of(segment, page).first_page()};
+  const PageSet left = protect(extent, PageSet::of(pages::place_of(page)));
+  return left == find(extent, left).held_for_io;
 }
 
 // Returns the pages that are still mapped.
@@ -200,6 +230,7 @@ void IoHolds::on_dropped(SegmentId segment, PageRange range, const Folios& folio
 }
 
 void IoHolds::forget(SegmentId segment) {
+  stale_copies_.forget(segment);
   stashes_.erase(segment);
   waits_.erase(waits_.lower_bound({segment, 0}), waits_.upper_bound({segment, UINT64_MAX}));
 }

@@ -24,6 +24,11 @@ class IoHolds {
   // keep it from a node or release that waits. That can change with secure(), poll() and time.
   bool holds_back(pages::SegmentId segment, pages::PageRange range, pages::Access access) const;
 
+  // See StaleCopies. Both pass over pinned pages, which may stay so for ever, and return false if they must
+  // be tried again.
+  bool hide_from_readers(pages::SegmentId segment, pages::PageRange range);
+  bool take_from_writers(pages::SegmentId segment, pages::PageIndex page);
+
   // The pages as secure() last saw them, by their place in the extent.
   using Folios = std::array<PageRefs, pages::kExtentPages>;
   const Folios& folios() const { return folios_; }
@@ -67,6 +72,7 @@ class IoHolds {
   Found find_after_drain(const pages::Leaving& leaving, const pages::PageSet& pages);
   pages::PageSet protect(const pages::Leaving& leaving, const pages::PageSet& pages);
   pages::PageSet unmap(const pages::Leaving& leaving, const pages::PageSet& pages);
+  pages::PageSet hide(const pages::Leaving& leaving, const pages::PageSet& pages);
   pages::Busy note(const pages::Leaving& leaving, const Found& found);
   void start_drain(Duration waited);
   std::string name_users(pages::SegmentId segment) const;

@@ -56,7 +56,29 @@ bool RemoteExecs::begin(const pages::Fault& fault, HostThread host, Space& space
   std::optional<CodeReader::Reading> code = code_.read(space, host, mapping, address);
   if (!code || (fault.must_be_brief && x86::has_loop(code->translation->program))) return false;
   if (!stops_.stop(host.thread, code->has_siblings)) return false;
-  execs_[fault.thread] = {fault, host, space.id(), address, std::move(*code), file};
+  execs_[fault.thread] = {fault, host, space.id(), address, std::move(*code), file, ++last_number_};
+  return true;
+}
+
+bool RemoteExecs::is_free(const Waiter& waiter) const {
+  return std::ranges::none_of(execs_, [&](const auto& entry) {
+    return entry.second.space == waiter.space && entry.second.number <= waiter.last_number;
+  });
+}
+
+void RemoteExecs::await(AddressSpaceId space, std::function<void()> done) {
+  Waiter waiter{space, last_number_, std::move(done)};
+  is_free(waiter) ? waiter.done() : waiters_.push_back(std::move(waiter));
+}
+
+bool RemoteExecs::has_work() const {
+  return std::ranges::any_of(waiters_, std::bind_front(&RemoteExecs::is_free, this));
+}
+
+bool RemoteExecs::poll() {
+  if (!has_work()) return false;
+  for (Waiter& waiter : std::exchange(waiters_, {}))
+    is_free(waiter) ? waiter.done() : waiters_.push_back(std::move(waiter));
   return true;
 }
 
@@ -185,6 +207,7 @@ void RemoteExecs::sweep() {
 
 void RemoteExecs::end() {
   for (const auto& [thread, exec] : std::exchange(execs_, {})) stops_.release(exec.host.thread);
+  waiters_.clear();
   code_.end();
 }
 

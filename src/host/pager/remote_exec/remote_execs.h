@@ -26,6 +26,12 @@ class RemoteExecs {
   // The thread has faulted again. If it was meant to stop, the kernel is making the access and it will not.
   void cancel(uint32_t thread);
 
+  // An execution does not see a sibling's munmap or mprotect. So those calls wait here for the executions
+  // that began before them. poll() calls `done`, unless there are none.
+  void await(AddressSpaceId space, std::function<void()> done);
+  bool has_work() const;
+  bool poll();
+
   CodeReader& code() { return code_; }
 
   // Lets killed threads die if their shards are slow to answer.
@@ -40,6 +46,7 @@ class RemoteExecs {
     uint64_t page_address = 0;
     CodeReader::Reading code;
     FileId file;
+    uint64_t number = 0;
     Time sent = kNever;
     std::optional<sysv::UndoList> undo;  // that must not be applied before its stores
     Time killed_at = kNever;
@@ -52,6 +59,13 @@ class RemoteExecs {
     Time last;
   };
 
+  struct Waiter {
+    AddressSpaceId space{};
+    uint64_t last_number = 0;
+    std::function<void()> done;
+  };
+
+  bool is_free(const Waiter& waiter) const;
   RemoteExec& exec_of(pid_t host_thread);
   void on_stop(pid_t host_thread, bool held);
   void on_killed(pid_t host_thread);
@@ -66,6 +80,8 @@ class RemoteExecs {
   ThreadStops stops_;
   absl::flat_hash_map<uint32_t, RemoteExec> execs_;  // by Fault::thread
   absl::flat_hash_map<uint32_t, Lateness> late_;     // the same
+  uint64_t last_number_ = 0;
+  std::vector<Waiter> waiters_;
 };
 
 }  // namespace keyspan::pager

@@ -1,0 +1,32 @@
+#include "pages/prefetch/fills.h"
+
+namespace keyspan::pages {
+namespace {
+
+constexpr size_t kMostFills = 12;
+constexpr uint64_t kSeenPerGuess = 8;
+
+}  // namespace
+
+PageRange Fills::allow(const Fault& fault, Holdings& holdings) {
+  const auto last = std::ranges::find_if(fills_, [&](const Fill& fill) {
+    return fill.segment == fault.segment && fill.step.end() == fault.page;
+  });
+  uint64_t seen = 0;
+  if (last != fills_.end()) {
+    if (holdings.show_data(fault.segment, last->step)) seen = last->seen + last->step.count;
+    fills_.erase(last);
+  }
+  if (fills_.size() == kMostFills) fills_.erase(fills_.begin());
+  const PageRange step{fault.page,
+                       std::min<uint64_t>(1 + seen / kSeenPerGuess, kExtentPages - place_of(fault.page))};
+  fills_.push_back({fault.segment, seen, step});
+  return step;
+}
+
+void Fills::on_opened(PageRange range) {
+  PageRange& step = fills_.back().step;
+  step.count = std::min(step.end(), range.end()) - step.first;
+}
+
+}  // namespace keyspan::pages
