@@ -1,5 +1,7 @@
 """Threads that could be taken for the winner of a post, or for each other."""
 
+import os
+import select
 import subprocess
 from pathlib import Path
 
@@ -23,6 +25,44 @@ int main(int argc, char** argv) {
   const int asleep = lock->word;
   if (*argv[3] == 'p') lock->word = 1;  // a post, or an unlock and a newcomer's lock, whose wake went elsewhere
   while (lock->word != asleep) usleep(1000);
+}"""
+
+RIVAL = r"""#include <pthread.h>
+#include <semaphore.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/shm.h>
+#include <unistd.h>
+struct { _Alignas(1 << 20) sem_t semaphore; pthread_mutex_t mutex; pthread_cond_t condition; pthread_rwlock_t rwlock; }* locks;
+char kind;
+void* take(void* index) {
+  typeof(locks) lock = locks + (long)index;
+  if (kind == 's') sem_wait(&lock->semaphore);
+  if (kind == 'r') pthread_rwlock_wrlock(&lock->rwlock);
+  if (kind == 'm' || kind == 'c') pthread_mutex_lock(&lock->mutex);
+  if (kind == 'c') pthread_cond_wait(&lock->condition, &lock->mutex);
+  for (write(1, "\n", 1);;) pause();
+}
+int main(int argc, char** argv) {
+  locks = shmat(shmget(1, COUNT * sizeof *locks, IPC_CREAT | 0600), 0, 0), kind = *argv[1];
+  if (argc > 3) signal(SIGUSR1, exit);
+  for (long i = 0; i < COUNT && argc > 2; ++i) pthread_create(&(pthread_t){0}, 0, take, (void*)i);
+  if (argc > 2) return getchar() == 0;
+  pthread_mutexattr_t m; pthread_condattr_t c; pthread_rwlockattr_t r;
+  pthread_mutexattr_init(&m), pthread_condattr_init(&c), pthread_rwlockattr_init(&r);
+  pthread_mutexattr_setpshared(&m, 1), pthread_condattr_setpshared(&c, 1), pthread_rwlockattr_setpshared(&r, 1);
+  for (typeof(locks) lock = locks; lock < locks + COUNT; ++lock) {
+    sem_init(&lock->semaphore, 1, 0), pthread_mutex_init(&lock->mutex, &m), pthread_cond_init(&lock->condition, &c);
+    pthread_rwlock_init(&lock->rwlock, &r), pthread_rwlock_wrlock(&lock->rwlock);
+    if (kind == 'm') pthread_mutex_lock(&lock->mutex);
+  }
+  for (write(1, "\n", 1); getchar() != EOF; ++locks) {
+    if (kind == 's') sem_post(&locks->semaphore);
+    if (kind == 'r') pthread_rwlock_unlock(&locks->rwlock);
+    if (kind == 'm') pthread_mutex_unlock(&locks->mutex);
+    if (kind == 'c') pthread_cond_signal(&locks->condition);
+  }
 }"""
 
 SWEEPER = r"""#define _GNU_SOURCE
@@ -78,6 +118,35 @@ def test_a_sleeper_that_no_wake_chose_takes_no_right_to_write(cluster, tmp_path,
             assert saved_after("look") == saved_after("pass")
         finally:
             waiter.terminate()
+
+
+@pytest.mark.parametrize(("linking", "kind", "roles"), [
+    *((linking, kind, ["take"]) for linking in ("-pie", "-static") for kind in ("semaphore", "mutex", "condition", "rwlock")),
+    pytest.param("-pie", "mutex", ["take", "handle"], marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: other-waiters-post-loses-page"))])
+def test_the_loser_of_a_post_takes_no_right_to_write(cluster, tmp_path, linking, kind, roles):
+    count = 6
+    program = [build(tmp_path, RIVAL, linking, f"-DCOUNT={count}"), kind]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    poster = cluster.start(0, program, **pipes)
+    poster.stdout.readline()
+    rivals = {}
+    for node in 1, 2:
+        rivals[node] = cluster.start(node, [*program, *roles], **pipes)
+        threads = Path(f"/proc/{program_of(rivals[node])}/task")
+        eventually(lambda: sum("futex" in place.read_text() for place in threads.glob("*/wchan")) == count)
+
+    def saved():
+        recall = f"shmread(shmget(1, 0, 0), $byte, $_ << 20, 1) for 0..{count - 1}"
+        cluster.run(3, ["perl", "-e", recall])
+        return {node: cluster.ask_agent(node, "activity")["counters"]["pages_saved"] for node in rivals}
+
+    for _ in range(count):
+        before = saved()
+        print(file=poster.stdin, flush=True)
+        [winner] = select.select([rival.stdout for rival in rivals.values()], [], [], 60)[0]
+        os.read(winner.fileno(), 1)
+        [loser] = (node for node, rival in rivals.items() if rival.stdout is not winner)
+        assert saved()[loser] == before[loser]
 
 
 def test_a_namesake_in_another_pid_namespace_holds_up_no_fault(cluster, tmp_path):

@@ -151,7 +151,7 @@ bool NodeMemory::is_update(const Thread& thread, const Fault& fault, Space& spac
     return false;
   }
   const auto left = loads_to_read_.find(fault.segment);
-  if (left == loads_to_read_.end()) return false;
+  if (left == loads_to_read_.end() || futexes_.is_near_woken(fault.segment, fault.page * kPageSize + fault.offset)) return false;
   const HostThread host{spaces_.owner(space.id()).host_pid, own_thread(space, fault.thread)};
   const bool updates = host.thread != 0 && execs_.code().stores_soon(space, host, address);
   left->second = updates ? kLoadsToRead : left->second - 1;

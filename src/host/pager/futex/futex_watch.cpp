@@ -26,6 +26,12 @@ constexpr Duration kLongestPatience = 10ms;
 constexpr unsigned kFetchesPerPrompt = 2;
 constexpr uint64_t kLockSize = 16;  // an unlock may first write the owner, which follows the word
 
+constexpr uint64_t kLargestLock = sizeof(pthread_rwlock_t);
+constexpr int64_t kStoresToSleepAgain = 4;
+
+constexpr Duration kTimeToAnnounce = 250ms;
+constexpr Duration kTimeToTake = 2s;  // for the sleeper that a wake chose
+
 bool waits_on_shared_futex(const Activity& activity) {
   // A timed wait that was stopped and continued shows as restart_syscall, with its arguments as they were.
   if (activity.call != SYS_futex && activity.call != SYS_restart_syscall) return false;
@@ -65,15 +71,36 @@ void FutexWatch::on_readable(pages::SegmentId segment, pages::PageIndex page) {
   }
   if (!watched.wakes.empty() && segments_.in_use(segment) && start_fetching(segment, watched))
     fetches_.emplace(wiring_.now() + kLongestPatience, found->first);
-  const size_t woken = absl::erase_if(watched.words, [&](const auto& entry) {
+  const size_t woken = absl::erase_if(watched.words, [&](auto& entry) {
     const auto [offset, expected] = entry.first;
-    if (word_at({segment, offset}) == expected) return false;
+    if (word_at({segment, offset}) == expected) {
+      entry.second = {entry.second.search, entry.second.are_traced};
+      return false;
+    }
+    if (awaits_wake({segment, page}, entry.second)) return false;
     if (const int64_t threads = file.wake_futex(offset).value_or(0); threads > 0)
-      woken_[{segment, offset}] = {threads, wiring_.now()};
+      woken_[{segment, offset}] = {threads * kStoresToSleepAgain, wiring_.now()};
     return true;
   });
   if (woken > 0) watched.patience = {};
   if (watched.words.empty() && watched.wakes.empty()) pages_.erase(found);
+}
+
+bool FutexWatch::awaits_wake(const PageKey& key, Sleepers& sleepers) {
+  if (!sleepers.are_traced || unannounced_.contains(key.first)) return false;
+  const Time now = wiring_.now();
+  if (sleepers.due == kNever) {
+    sleepers.due = now + kTimeToAnnounce;
+  } else if (now < sleepers.due) {
+    return true;
+  } else if (!sleepers.is_announced) {
+    unannounced_.insert(key.first);
+    return false;
+  } else if (now >= sleepers.due + kTimeToTake) {
+    return false;
+  }
+  fetches_.emplace(now + kTimeToAnnounce, key);
+  return true;
 }
 
 // The sleepers wake, look at their words, and get SIGBUS.
@@ -94,9 +121,18 @@ std::optional<HeldLock> FutexWatch::lock_at(pages::SegmentId segment, uint64_t o
   return std::nullopt;
 }
 
+FutexWatch::Woken* FutexWatch::find_woken(const Place& place) {
+  const Place last{place.segment, place.offset + kLargestLock};
+  for (auto it = woken_.lower_bound({place.segment, place.offset - std::min(place.offset, kLargestLock)}); it != woken_.end() && it->first < last; ++it) {
+    if (it->second.stores > 0) return &it->second;
+  }
+  return nullptr;
+}
+
 bool FutexWatch::take_woken(pages::SegmentId segment, uint64_t offset) {
-  const auto found = woken_.find({segment, offset});
-  return found != woken_.end() && found->second.threads-- > 0;
+  Woken* woken = find_woken({segment, offset});
+  if (woken != nullptr) --woken->stores;
+  return woken != nullptr;
 }
 
 void FutexWatch::wake(const Wake& wake, std::function<void(int64_t)> done) {
@@ -188,7 +224,7 @@ void FutexWatch::give_up_wakes(Page& page) {
 // The cache forgets the faults that wait when a segment is detached.
 void FutexWatch::sweep() {
   absl::erase_if(woken_, [&](const auto& entry) {
-    return entry.second.threads <= 0 || wiring_.now() - entry.second.at > kFutexMemory;
+    return entry.second.stores <= 0 || wiring_.now() - entry.second.at > kFutexMemory;
   });
   absl::erase_if(strays_, [&](const auto& entry) {
     if (is_asleep(entry.first, entry.second)) return false;
@@ -265,7 +301,7 @@ void FutexWatch::examine(AddressSpaceId id) {
     for (const FutexSleeper& sleeper : *sleepers) {
       space = spaces_.find(id);  // the cache may have noticed its end
       if (const auto place = space != nullptr ? place_at(*space, sleeper.address) : std::nullopt)
-        note_sleeper(*place, sleeper.expected);
+        note_sleeper(*place, sleeper.expected, sleeper.is_traced != 0);
     }
     return;
   }
@@ -278,16 +314,19 @@ void FutexWatch::examine(AddressSpaceId id, pid_t thread) {
   Space* space = spaces_.find(id);
   if (space == nullptr) return;
   const Activity activity = activity_of(*space, thread);
-  for (const Place& place : places_of(*space, thread, activity)) note_sleeper(place, activity.arguments[2]);
+  for (const Place& place : places_of(*space, thread, activity)) note_sleeper(place, activity.arguments[2], false);
 }
 
-void FutexWatch::note_sleeper(const Place& place, uint32_t expected) {
+void FutexWatch::note_sleeper(const Place& place, uint32_t expected, bool is_traced) {
   last_found_ = wiring_.now();
-  report_sleeper(place);
   const auto [segment, offset] = place;
   const PageKey key{segment, offset / kPageSize};
   Page& page = pages_[key];
-  const uint64_t last_found = std::exchange(page.words[{offset, expected}], search_);
+  Sleepers& sleepers = page.words[{offset, expected}];
+  const uint64_t last_found = std::exchange(sleepers.search, search_);
+  sleepers.are_traced = is_traced || (sleepers.are_traced && last_found == search_);
+  sleepers.is_announced |= questions_.contains(place);
+  report_sleeper(place);
   // Even a page that has stayed here is compared: a waker can be killed while it offers other nodes a turn.
   const bool is_due = last_found == 0 || !wiring_.cache->right(segment, key.second) ||
                       (last_found != search_ && word_at(place) != expected);
@@ -305,7 +344,7 @@ void FutexWatch::finish_search() {
   for (const auto& [thread, stray] : strays_) report_sleeper(stray.place);
   report_none(questions_);
   for (auto it = pages_.begin(); it != pages_.end();) {
-    absl::erase_if(it->second.words, [&](const auto& entry) { return entry.second != search_; });
+    absl::erase_if(it->second.words, [&](const auto& entry) { return entry.second.search != search_; });
     it = it->second.words.empty() && it->second.wakes.empty() ? pages_.erase(it) : std::next(it);
   }
   const Time now = wiring_.now();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
@@ -23,6 +24,10 @@ namespace keyspan::pager {
 // wakes them when the word is no longer what they expect. Idle sleepers on many nodes share the page, and
 // move nothing.
 //
+// That wakes more threads than Linux would, and those that lose must take no right to write. So their stores run at
+// the shard: see take_woken(). A traced thread's cannot. But all wakes of a traced program are passed on, so such a
+// sleeper is left to be chosen by one, until a change in its segment has gone without a wake.
+//
 // A search can miss a sleeper, since it may skip a thread when an older one ends. So it is repeated, ever
 // more rarely, for as long as any address space is guarded.
 class FutexWatch {
@@ -41,8 +46,9 @@ class FutexWatch {
   // The lock at that offset, if the last search found a thread of this node asleep on it.
   std::optional<HeldLock> lock_at(pages::SegmentId segment, uint64_t offset) const;
 
-  // Whether a store to this word may be that of a sleeper which the watch has woken. Every node wakes its
-  // own, where Linux might wake one in all, so such a store must take no right to write. True once for each.
+  // Whether a store here may be that of a sleeper which the watch has woken, to its lock. The second counts the store,
+  // and each sleeper has a few.
+  bool is_near_woken(pages::SegmentId segment, uint64_t offset) { return find_woken({segment, offset}) != nullptr; }
   bool take_woken(pages::SegmentId segment, uint64_t offset);
 
   // For a profile. It passes over spaces for which the probe has no answer.
@@ -64,8 +70,15 @@ class FutexWatch {
   using PageKey = std::pair<pages::SegmentId, pages::PageIndex>;
   using Word = std::pair<uint64_t, uint32_t>;  // offset in the segment, and the value that sleepers expect
 
+  struct Sleepers {
+    uint64_t search = 0;  // that last found one
+    bool are_traced = false;
+    Time due = kNever;  // when to stop waiting for a wake, since their word has changed
+    bool is_announced = false;  // a wake has asked for them since then
+  };
+
   struct Page {
-    absl::flat_hash_map<Word, uint64_t> words;  // with the search that last found a sleeper
+    absl::flat_hash_map<Word, Sleepers> words;
     Duration patience{0};                       // grows while the page changes and its words do not
     uint64_t fetching = 0;  // Segments::attachment when it was asked for, if it has not come
     std::vector<std::pair<Wake, std::function<void(int64_t)>>> wakes;  // a wake needs the page
@@ -79,7 +92,7 @@ class FutexWatch {
   using Questions = std::multimap<Place, std::function<void(int64_t)>>;
 
   struct Woken {
-    int64_t threads = 0;
+    int64_t stores = 0;
     Time at;
   };
 
@@ -96,7 +109,9 @@ class FutexWatch {
   void search_some();
   void examine(AddressSpaceId id);
   void examine(AddressSpaceId id, pid_t thread);
-  void note_sleeper(const Place& place, uint32_t expected);
+  void note_sleeper(const Place& place, uint32_t expected, bool is_traced);
+  bool awaits_wake(const PageKey& key, Sleepers& sleepers);
+  Woken* find_woken(const Place& place);
   uint32_t word_at(const Place& place) const;
   void refresh_residents();
   void finish_search();
@@ -117,6 +132,7 @@ class FutexWatch {
   absl::btree_multimap<Time, PageKey> fetches_;
   absl::flat_hash_map<pid_t, Stray> strays_;
   absl::btree_map<Place, Woken> woken_;
+  absl::btree_set<pages::SegmentId> unannounced_;  // where a word has changed with no wake
 
   // The search visits every thread of every space, a few on each turn of the loop.
   uint64_t search_ = 0;

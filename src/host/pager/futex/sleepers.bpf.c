@@ -35,6 +35,7 @@ struct task_struct {
   struct pid* thread_pid;
   unsigned long nvcsw;
   unsigned __state;
+  unsigned ptrace;
   void* stack;
   struct mm_struct* mm;
   struct signal_struct* signal;
@@ -72,7 +73,7 @@ static long look_at_thread(__u32 index, void* unused) {
   const struct pt_regs* saved = registers_of(task);
   if (BPF_CORE_READ(task, __state) != 0 && waits_on_shared_futex(saved)) {
     call.sleepers[count] = (struct FutexSleeper){BPF_CORE_READ(saved, di), BPF_CORE_READ(saved, dx),
-                                                 own_id(task), BPF_CORE_READ(task, nvcsw)};
+                                                 own_id(task), BPF_CORE_READ(task, nvcsw), BPF_CORE_READ(task, ptrace) != 0};
     ++call.count;
   }
   ++call.threads;

@@ -12,6 +12,7 @@ struct FutexSleeper {
   __u32 expected;
   __u32 thread;  // the id that it sees
   __u64 sleeps;  // that it has ever begun
+  __u8 is_traced;
 };
 
 struct SleepersCall {

@@ -30,7 +30,7 @@ std::optional<Waits> waits_in(const Puppet& child) {
   const auto sleepers = probe.sleepers_in(child.memory());
   if (!sleepers) return std::nullopt;
   Waits waits;
-  for (const auto& [address, expected, thread, sleeps] : *sleepers)
+  for (const auto& [address, expected, thread, sleeps, is_traced] : *sleepers)
     waits.emplace(reinterpret_cast<uint32_t*>(address), expected);
   return waits;
 }
