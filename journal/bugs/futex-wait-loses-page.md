@@ -101,3 +101,6 @@ These waits still take the right to write when they restart. `test_nor_does_one_
 - No view of one page is made for a thread with its own seccomp filter, in a process with no address space left, or beyond the 1,024th or 1/256 of the limit.
 - In a static or musl program, libc stores to its lock again when a handler ends a timed wait, or lacks `SA_RESTART`. `test_nor_does_one_that_libc_would_begin_again` is expected to fail there. So does an old glibc's wait for a length of time, and a condition before 2.21, or one whose next two words are a number other than 0 and then 128, as a semaphore's are.
 - A function that has a debugger's breakpoint at the first `shmat` is left alone. So is a site with no room for a jump, in a process that has threads by then.
+
+For static and musl programs, two more ways were read through, and neither was built. Running libc's store at the shard needs the agent to trace a thread that has a tracer already. Restarting the wait in the tracer needs proof that its caller ignores EINTR.
+A stripped program has none to give: Rust and hand-made locks make the same call as glibc, and musl cancels a thread through that EINTR. A wrong guess would hang a program with no fault, to spare a page that libc writes on Linux too.

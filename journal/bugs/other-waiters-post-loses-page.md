@@ -12,4 +12,22 @@
 
 **Cost.** The winner makes one more round trip if it then needs the page.
 
-**What is left.** A thread whose instructions cannot run at a shard, such as a static program's, or a threaded one's that has a handler, still fetches the page. So does a waiter on a condition variable or a read-write lock, which stores to other words; a second model tester found those. That stays a known issue, and the test's static case is expected to fail.
+## Conditions, read-write locks and static programs
+A second model tester found that waiters on a condition variable or a read-write lock store to other words, and more than once. A woken sleeper's first four stores near its word now run at the shard, and its loads there are never taken for the start of an update.
+
+A traced thread's stores cannot run at a shard. But a traced program's wakes are all passed on, and choose as Linux does. So the watch now leaves a traced sleeper alone for 250 ms after its word has changed, and 2 s longer if a wake has asked for it. By then the winner has put the word back.
+If no wake asks, the node goes back to waking at once in that segment.
+
+**Test.** `test_the_loser_of_a_post_takes_no_right_to_write` in `memory.rivals`, with four kinds of lock, dynamic and static.
+
+**Cost.** A dynamic winner makes up to three more round trips. A static hand-over waits for the routed wake, which the watch could overtake before. Neither was timed.
+
+## What is left
+- In a threaded dynamic program, the agent stops no thread that is the first, has children or can run a handler, since the stop would move signals between threads. Such a loser still fetches the page, and its case of the test is expected to fail. So does any loser if `pages.pin` is off.
+- A traced loser does so once a word in its segment has stayed changed for 250 ms with no wake for this node. A dynamic waker causes that, and so can a lock that another node's own sleepers keep busy. The static cases of the first test are expected to fail.
+
+| Idea, not built | What stands against it |
+|---|---|
+| Pass on all of a dynamic libc's wakes too | That blocks signals, which [redirects the first thread's](unlock-redirects-signal.md), and a sandbox may forbid it. |
+| See every `FUTEX_WAKE` with a BPF hook, and pass on what is left of it | It would be exact for any libc, and is the next thing to try. The turns that keep a busy lock fair rely on the watch's prompt wakes. |
+| Take the right before waking, if the word still differs at the shard | A waiter that never stores would then hold one. |

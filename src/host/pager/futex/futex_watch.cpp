@@ -223,6 +223,7 @@ void FutexWatch::give_up_wakes(Page& page) {
 
 // The cache forgets the faults that wait when a segment is detached.
 void FutexWatch::sweep() {
+  absl::erase_if(unannounced_, [&](pages::SegmentId segment) { return !segments_.in_use(segment); });
   absl::erase_if(woken_, [&](const auto& entry) {
     return entry.second.stores <= 0 || wiring_.now() - entry.second.at > kFutexMemory;
   });
@@ -380,6 +381,7 @@ void FutexWatch::end() {
   fetches_.clear();
   strays_.clear();
   woken_.clear();
+  unannounced_.clear();
   spaces_left_.clear();
   threads_left_.clear();
   residents_.end();
