@@ -196,8 +196,8 @@ void Spaces::limit_tables(int64_t most) {
     staying -= largest.key();
     entry.is_too_large = true;
     announce_kill(entry.space->id(),
-         "page tables for segments do not fit under the memory limit of the agent's cgroup; raise "
-         "that limit, or run fewer processes on this node");
+                  "page tables for segments do not fit under the memory limit of the agent's cgroup; raise "
+                  "that limit, or run fewer processes on this node");
     os::send_signal(entry.owner.pidfd, SIGKILL);
   }
 }

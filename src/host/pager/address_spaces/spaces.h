@@ -63,7 +63,8 @@ class Spaces final : public programs::ProcessObserver {
   // Logs a line, and writes it to the process's standard error. Only the first few of each process.
   void complain(AddressSpaceId id, const std::string& text);
 
-  // Complains once, even after those few. True when the process may be killed: one that is dying cannot be told.
+  // Complains once, even after those few. True when the process may be killed: one that is dying cannot be
+  // told.
   bool announce_kill(AddressSpaceId id, const std::string& why);
 
   // See Pager::limit_page_tables.
@@ -121,7 +122,7 @@ class Spaces final : public programs::ProcessObserver {
     bool muted = false;
     bool is_too_large = false;  // its owner was killed for its page tables
     Time doomed_at = kNever;
-    std::future<void> told;  // of its last complaint
+    std::future<void> told;    // of its last complaint
     bool rings_again = false;  // for a recount, since its own survey kept the answer from it
     bool surveyed = false;     // since its events were last read
     int complaints = 0;

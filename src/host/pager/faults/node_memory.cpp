@@ -151,7 +151,9 @@ bool NodeMemory::is_update(const Thread& thread, const Fault& fault, Space& spac
     return false;
   }
   const auto left = loads_to_read_.find(fault.segment);
-  if (left == loads_to_read_.end() || futexes_.is_near_woken(fault.segment, fault.page * kPageSize + fault.offset)) return false;
+  if (left == loads_to_read_.end() ||
+      futexes_.is_near_woken(fault.segment, fault.page * kPageSize + fault.offset))
+    return false;
   const HostThread host{spaces_.owner(space.id()).host_pid, own_thread(space, fault.thread)};
   const bool updates = host.thread != 0 && execs_.code().stores_soon(space, host, address);
   left->second = updates ? kLoadsToRead : left->second - 1;
@@ -345,7 +347,8 @@ void NodeMemory::map(const Fault& fault, std::span<const PageRange> ranges, Acce
   const bool is_at_gate = access == Access::Write && gate_.is_closed(fault.segment);
   if (is_at_gate || std::ranges::any_of(ranges, is_held_back)) {
     if (is_at_gate ? !gate_.admit(fault) || io_holds_.holds_back(fault.segment, alone, Access::Read)
-                   : is_held_back(alone)) return hold_back({fault, access});
+                   : is_held_back(alone))
+      return hold_back({fault, access});
     ranges = {&alone, 1};
   }
 
@@ -510,7 +513,8 @@ bool NodeMemory::deaths_committed() {
 
 bool NodeMemory::can_go_on(const HeldBack& held) const {
   const PageRange page{held.fault.page, 1};
-  return !gate_.is_closed(held.fault.segment) && !io_holds_.holds_back(held.fault.segment, page, held.access) &&
+  return !gate_.is_closed(held.fault.segment) &&
+         !io_holds_.holds_back(held.fault.segment, page, held.access) &&
          !(held.is_private && must_stay_hidden(held.fault.segment, page));
 }
 
@@ -518,8 +522,9 @@ Time NodeMemory::next_deadline() const {
   if (deaths_settled_ || revival_.has_work() || execs_.has_work() || !execs_to_start_.empty() ||
       std::ranges::any_of(fillings_, std::bind_front(&NodeMemory::is_ready, this)))
     return {};
-  Time first = std::min({io_holds_.next_deadline(), io_holds_.stale_copies().next_deadline(),
-                         gate_.next_deadline(), prover_.next_deadline(), delayed_.empty() ? kNever : delayed_.begin()->first});
+  Time first =
+      std::min({io_holds_.next_deadline(), io_holds_.stale_copies().next_deadline(), gate_.next_deadline(),
+                prover_.next_deadline(), delayed_.empty() ? kNever : delayed_.begin()->first});
   for (const auto& [key, held] : held_back_) {
     if (can_go_on(held)) first = std::min(first, held.until);
   }

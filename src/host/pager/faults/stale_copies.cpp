@@ -296,11 +296,11 @@ bool StaleCopies::refuse(AddressSpaceId id, const Mapping& stale) {
   const std::optional<KernelMapping> mapping = ProcessMappings(owner.host_pid).at(stale.start);
   if (!mapping) return false;
   if (mapping->end == 0 || mapping->writable != 0) return true;
-  const bool is_told = spaces_.announce_kill(id,
-               fmt::format("this process has private copies of pages of shared memory segment {}, as "
-                           "when a driver pins a SHM_RDONLY attachment, and they are going stale. Give the "
-                           "driver a private buffer.",
-                           segments_.shmid(stale.segment)));
+  const bool is_told = spaces_.announce_kill(
+      id, fmt::format("this process has private copies of pages of shared memory segment {}, as "
+                      "when a driver pins a SHM_RDONLY attachment, and they are going stale. Give the "
+                      "driver a private buffer.",
+                      segments_.shmid(stale.segment)));
   if (is_told) os::send_signal(owner.pidfd, SIGKILL);
   return is_told;
 }

@@ -123,7 +123,8 @@ std::optional<HeldLock> FutexWatch::lock_at(pages::SegmentId segment, uint64_t o
 
 FutexWatch::Woken* FutexWatch::find_woken(const Place& place) {
   const Place last{place.segment, place.offset + kLargestLock};
-  for (auto it = woken_.lower_bound({place.segment, place.offset - std::min(place.offset, kLargestLock)}); it != woken_.end() && it->first < last; ++it) {
+  for (auto it = woken_.lower_bound({place.segment, place.offset - std::min(place.offset, kLargestLock)});
+       it != woken_.end() && it->first < last; ++it) {
     if (it->second.stores > 0) return &it->second;
   }
   return nullptr;
@@ -315,7 +316,8 @@ void FutexWatch::examine(AddressSpaceId id, pid_t thread) {
   Space* space = spaces_.find(id);
   if (space == nullptr) return;
   const Activity activity = activity_of(*space, thread);
-  for (const Place& place : places_of(*space, thread, activity)) note_sleeper(place, activity.arguments[2], false);
+  for (const Place& place : places_of(*space, thread, activity))
+    note_sleeper(place, activity.arguments[2], false);
 }
 
 void FutexWatch::note_sleeper(const Place& place, uint32_t expected, bool is_traced) {

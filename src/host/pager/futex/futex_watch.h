@@ -24,9 +24,9 @@ namespace keyspan::pager {
 // wakes them when the word is no longer what they expect. Idle sleepers on many nodes share the page, and
 // move nothing.
 //
-// That wakes more threads than Linux would, and those that lose must take no right to write. So their stores run at
-// the shard: see take_woken(). A traced thread's cannot. But all wakes of a traced program are passed on, so such a
-// sleeper is left to be chosen by one, until a change in its segment has gone without a wake.
+// That wakes more threads than Linux would, and those that lose must take no right to write. So their stores
+// run at the shard: see take_woken(). A traced thread's cannot. But all wakes of a traced program are passed
+// on, so such a sleeper is left to be chosen by one, until a change in its segment has gone without a wake.
 //
 // A search can miss a sleeper, since it may skip a thread when an older one ends. So it is repeated, ever
 // more rarely, for as long as any address space is guarded.
@@ -46,9 +46,11 @@ class FutexWatch {
   // The lock at that offset, if the last search found a thread of this node asleep on it.
   std::optional<HeldLock> lock_at(pages::SegmentId segment, uint64_t offset) const;
 
-  // Whether a store here may be that of a sleeper which the watch has woken, to its lock. The second counts the store,
-  // and each sleeper has a few.
-  bool is_near_woken(pages::SegmentId segment, uint64_t offset) { return find_woken({segment, offset}) != nullptr; }
+  // Whether a store here may be that of a sleeper which the watch has woken, to its lock. The second counts
+  // the store, and each sleeper has a few.
+  bool is_near_woken(pages::SegmentId segment, uint64_t offset) {
+    return find_woken({segment, offset}) != nullptr;
+  }
   bool take_woken(pages::SegmentId segment, uint64_t offset);
 
   // For a profile. It passes over spaces for which the probe has no answer.
@@ -73,13 +75,13 @@ class FutexWatch {
   struct Sleepers {
     uint64_t search = 0;  // that last found one
     bool are_traced = false;
-    Time due = kNever;  // when to stop waiting for a wake, since their word has changed
+    Time due = kNever;          // when to stop waiting for a wake, since their word has changed
     bool is_announced = false;  // a wake has asked for them since then
   };
 
   struct Page {
     absl::flat_hash_map<Word, Sleepers> words;
-    Duration patience{0};                       // grows while the page changes and its words do not
+    Duration patience{0};   // grows while the page changes and its words do not
     uint64_t fetching = 0;  // Segments::attachment when it was asked for, if it has not come
     std::vector<std::pair<Wake, std::function<void(int64_t)>>> wakes;  // a wake needs the page
   };

@@ -72,8 +72,9 @@ static long look_at_thread(__u32 index, void* unused) {
   if ((__u64)BPF_CORE_READ(task, mm) != call.memory || count >= kMostSleepers) return 1;
   const struct pt_regs* saved = registers_of(task);
   if (BPF_CORE_READ(task, __state) != 0 && waits_on_shared_futex(saved)) {
-    call.sleepers[count] = (struct FutexSleeper){BPF_CORE_READ(saved, di), BPF_CORE_READ(saved, dx),
-                                                 own_id(task), BPF_CORE_READ(task, nvcsw), BPF_CORE_READ(task, ptrace) != 0};
+    call.sleepers[count] =
+        (struct FutexSleeper){BPF_CORE_READ(saved, di), BPF_CORE_READ(saved, dx), own_id(task),
+                              BPF_CORE_READ(task, nvcsw), BPF_CORE_READ(task, ptrace) != 0};
     ++call.count;
   }
   ++call.threads;
