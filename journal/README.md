@@ -793,3 +793,6 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [An agent that had never joined ignored SIGTERM for 31 s](bugs/unjoined-stop-waits.md)
 - [`space list` counted sleeping senders against the quota](bugs/list-charges-sleepers-to-quota.md)
 - [A snapshot's second try waited for writers that had no gate](bugs/new-segments-defeat-snapshot.md)
+- [A handler that ends its process leaves a loop's pages at risk](bugs/ended-loop-risks-pages.md)
+- [An exit did not wait for a private run that was on its way](bugs/exit-passes-private-run.md)
+- [A store to a hot page landed after a sibling's mprotect](bugs/hot-store-passes-mprotect.md)
