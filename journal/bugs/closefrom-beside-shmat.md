@@ -8,8 +8,10 @@
 
 A thread's first call is repeated in the same way. It also receives two descriptors, and starts again if either was closed before it had mapped them. One of them can get the number of the socket that was just closed, so the shim does not close that number again.
 
-**What is left.** If the closing thread at once opens another file under the same number, the shim can use and close that file, as libc would in `fopen` or `dlopen`.
-The [reference](../../docs/reference.md) says so. Wrapping `close` was rejected, since it would stop a static program at each one.
+**A second fix.** If the closing thread at once opened another file under the same number, the shim used and closed that file. `close`, `closefrom` and `close_range` now wait until the shim has no descriptor open, as `dup2` does.
+That costs a threaded program one `fcntl` for each `close`, and a close of a close-on-exec descriptor waits for another thread's `shmat`. The tests are `meddler reopen` and `meddler each`.
+
+**What is left.** Closes that the shim does not see. The tracer would have to stop a static program at each one.
 
 **Test.** `test_calls_outlast_a_thread_that_keeps_closing_every_descriptor` in `clients.held_calls`.
 

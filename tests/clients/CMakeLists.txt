@@ -85,6 +85,7 @@ client(plugin plugin_host.c SHARED DEFINE PLUGIN)
 client(plugin-host plugin_host.c STATIC)
 
 client(meddler meddler.c)
+client(meddler-static meddler.c STATIC)
 client(sharer sharer.c)
 client(relay relay.c)
 

@@ -1,6 +1,7 @@
 // meddler close: one thread attaches a segment over and over, while another keeps closing every descriptor.
 // meddler first: new threads make their first calls beside such a thread.
 // meddler fresh: new processes make their first attaches beside such a thread.
+// meddler reopen, meddler each: the closing thread then opens a file; the second closes one by one.
 // meddler lock: locks all memory while it has the view of an attachment that is gone.
 
 #include <err.h>
@@ -46,6 +47,26 @@ static void attach_beside_closes(int id) {
     munmap(segment, kSize);
   }
   expect_no_attachment(id);
+}
+
+static void* keep_reopening(void* one_by_one) {
+  for (;;) {
+    if (one_by_one == NULL) closefrom(3);
+    for (int number = 3; one_by_one != NULL && number < 9; ++number) close(number);
+    const int file = open("/dev/null", O_WRONLY | O_CLOEXEC);
+    usleep(1000);
+    if (write(file, "", 1) != 1) err(1, "the program's own file");
+    close(file);
+    usleep(1000);
+  }
+}
+
+static void attach_beside_reopening(int id, void* one_by_one) {
+  pthread_t closer = 0;
+  alarm(60);
+  pthread_create(&closer, NULL, keep_reopening, one_by_one);
+  for (int round = 0; round < 3 * kRounds; ++round) shmdt(attach(id));
+  _exit(shmctl(id, IPC_RMID, NULL));
 }
 
 static void* close_when_two_are_open(void* spins) {
@@ -105,11 +126,13 @@ static void lock_beside_an_old_view(int id) {
 }
 
 int main(int count, char** words) {
-  if (count != 2) errx(2, "usage: meddler close|first|fresh|lock");
+  if (count != 2) errx(2, "usage: meddler close|first|fresh|reopen|each|lock");
   const int id = shmget(IPC_PRIVATE, kSize, 0600);
   if (strcmp(words[1], "close") == 0) attach_beside_closes(id);
   if (strcmp(words[1], "first") == 0) call_first_beside_closes();
   if (strcmp(words[1], "fresh") == 0) attach_first_beside_closes(id);
+  if (strcmp(words[1], "reopen") == 0) attach_beside_reopening(id, NULL);
+  if (strcmp(words[1], "each") == 0) attach_beside_reopening(id, words);
   if (strcmp(words[1], "lock") == 0) lock_beside_an_old_view(id);
   return shmctl(id, IPC_RMID, NULL);
 }

@@ -390,17 +390,21 @@ def stop_an_attach(world, earlier):
     return during_cut == "D" and seen > earlier
 
 
-@pytest.mark.parametrize("case", ["close", "first", "fresh"])
+@pytest.mark.parametrize("case", ["close", "first", "fresh", "reopen", "each"])
 def test_calls_outlast_a_thread_that_keeps_closing_every_descriptor(cluster, case):
     done = cluster.run(0, [HELD.with_name("meddler"), case], check=False)
     assert (done.returncode, done.stderr) == (0, "")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: closefrom-beside-shmat")
+def test_a_static_program_keeps_a_file_that_it_opens_after_closing_every_descriptor(cluster):
+    assert cluster.run(0, [HELD.with_name("meddler-static"), "reopen"], check=False).returncode == 0
 
 
 def test_mlockall_beside_an_unmapping_prints_nothing(cluster):
     assert cluster.run(0, [HELD.with_name("meddler"), "lock"]).stderr == ""
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: stopped-sleeper-is-counted")
 def test_a_sleeper_that_is_stopped_just_after_an_ignored_signal_is_not_counted(cluster, tmp_path):
     """Such a signal parks a traced thread's call, as a thaw parks any."""
     observer = Puppet(cluster, 0, tmp_path)

@@ -241,6 +241,16 @@ def test_no_more_unlinks_succeed_than_creations(cluster, name):
     assert sum(removed) + answers(cluster, 1, f"unlink:{name}").count("0") == created
 
 
+def test_the_winner_of_a_race_to_create_owns_the_semaphore(cluster, name):
+    """Each racer's mode stands for its owner, since both come with the name."""
+    before, modes = segments(cluster), [0o600, 0o660, 0o666]
+    racers = [paused(cluster, node, ["umask:0"], [f"open:{name}-{i}:cx:0{mode:o}:1" for i in range(200)]) for node, mode in enumerate(modes)]
+    wins = [results.count("0") for results in resume(*racers)]
+    show = "shmctl($_, 2, $status) and print unpack('x20 S', $status) & 0777, ' ' for @ARGV"  # IPC_STAT
+    made = [int(mode) for mode in cluster.run(0, ["perl", "-e", show, *map(str, segments(cluster) - before)]).stdout.split()]
+    assert sum(wins) == 200 and wins == [made.count(mode) for mode in modes]
+
+
 def test_removing_all_segments_leaves_a_semaphore_alone(cluster, name):
     answers(cluster, 0, f"open:{name}:c:0600:1", "try")
     cluster.run(2, ["ipcrm", "-a"])

@@ -6,11 +6,13 @@ import socket
 import struct
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from localcluster import BIN, LocalCluster, eventually, run_checked
 from support import read_line
 from test_spaces import ADA, BOB, open_site
+from weather import Weather
 
 MB = 1 << 20
 PAGES_PER_MB = 256
@@ -291,3 +293,15 @@ def test_senders_to_a_full_queue_block_though_their_texts_exceed_the_quota():
     with LocalCluster(3) as cluster:
         cluster.keyspan("space", "create", "job", "--memory", "65M")
         assert cluster.keyspan("run", "--node", 1, "--space", "job", "--", "perl", "-e", script).stdout == ""
+
+
+def test_a_program_that_starts_as_its_node_joins_has_the_present_limits():
+    with LocalCluster(4) as cluster:
+        cluster.keyspan("space", "set", "default", "--limit", "msgmax=500000")
+        address = cluster.ask_agent(0, "status")["nodes"][3]["address"].partition(":")[0]
+        with Weather(cluster, "--delay-ms", 100, source=address), ThreadPoolExecutor() as pool:
+            cluster.drill("crash", 3)
+            restart = pool.submit(cluster.drill, "restart", 3)
+            first = eventually(lambda: cluster.run(3, ["cat", "/proc/sys/kernel/msgmax"], check=False).stdout, 120, pause=0)
+            restart.result()
+        assert first == "500000\n"

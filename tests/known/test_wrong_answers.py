@@ -1,9 +1,7 @@
 """Open bugs that give a wrong answer. Each test states what should hold, and is expected to fail."""
 
-import contextlib
 import signal
 import subprocess
-import time
 
 from localcluster import BIN, BareKernel, LocalCluster, eventually, run_checked
 from stage import PROGRAMS, PYTHON, answers, stage
@@ -12,41 +10,6 @@ from test_ends import VICTIM
 from test_keys import Machines
 from test_known_issues import known
 from test_named_semaphores import PER_MACHINE
-
-
-@known("sleepers-swap-at-move", is_race=True)
-def test_receivers_that_block_during_a_failover_keep_their_order(tmp_path):
-    for _ in range(3):
-        with stage(tmp_path) as world:
-            queue = world.queue(lambda chain: chain[0] == VICTIM)
-            receivers = [world.spawn(node) for node in (0, 1, 2) * 2]
-            world.machines.drill("crash", VICTIM)
-            for receiver in receivers:
-                receiver.begin(f"msgrcv({queue})")
-                receiver.await_call()
-                time.sleep(0.02)
-            for receiver in receivers:
-                world.settle(receiver)
-            sizes = list(range(len(receivers)))
-            for size in sizes:
-                world.observer(f"msgsnd({queue}, size={size})")
-            assert [receiver.result() for receiver in receivers] == sizes
-
-
-@known("minority-answers-calls", is_race=True)
-def test_a_call_waits_on_a_minority_that_has_both_copies(tmp_path):
-    with stage(tmp_path, nodes=5) as world:
-        queue = world.queue(lambda chain: set(chain) == {3, 4})
-        world.machines.drill("cut", "3,4")
-        time.sleep(1)
-        world.victim.begin(f"msgsnd({queue})")
-        assert not answers(world.victim, 3)
-
-
-@known("one-signal-fails-all", is_race=True)
-def test_a_signal_before_a_stop_interrupts_only_the_thread_that_handles_it():
-    with LocalCluster(3) as cluster:
-        assert int(cluster.run(2, [PROGRAMS / "listeners"]).stdout) == 0
 
 
 @known("attach-steals-mains-signal", is_race=True)
@@ -70,22 +33,28 @@ print("sleeps" if listener.is_alive() else "failed")
 
 
 @known("thaw-hides-brief-stop", is_race=True)
-def test_a_brief_stop_just_after_a_thaw_interrupts_a_semop(tmp_path):
+def test_a_stop_that_ends_during_a_freeze_interrupts_a_semop(tmp_path):
     with stage(tmp_path, settings="") as world:
         cluster, sleeper = world.machines, world.victim
         sleeper.begin(f"semop({world.set(0)}, (0, -1, 0))")
         world.settle(sleeper)
         cluster.drill("blackout")
         eventually(lambda: cluster.ask_agent(VICTIM, "status")["frozen"])
-        cluster.drill("heal")
-        eventually(lambda: cluster.run(VICTIM, ["true"], check=False).returncode == 0)
-        time.sleep(0.8)
         cluster.drill("pause", VICTIM)  # so that its agent cannot look in between
-        with contextlib.suppress(ProcessLookupError):  # a slow host can get its node expelled
-            sleeper.signal(signal.SIGSTOP)
-            sleeper.signal(signal.SIGCONT)
+        sleeper.signal(signal.SIGSTOP)
+        sleeper.signal(signal.SIGCONT)
         cluster.drill("resume", VICTIM)
-        assert answers(sleeper, 3) and sleeper.result() == "EINTR"
+        cluster.drill("heal")
+        assert answers(sleeper, 4) and sleeper.result() == "EINTR"
+
+
+@known("minority-answers-calls", is_race=True)
+def test_a_call_waits_on_a_minority_that_has_just_been_cut_off(tmp_path):
+    with stage(tmp_path, nodes=5) as world:
+        queue = world.queue(lambda chain: set(chain) == {3, 4})
+        world.machines.drill("cut", "3,4")
+        world.victim.begin(f"msgsnd({queue})")
+        assert not answers(world.victim, 3)
 
 
 @known("maps-inode-not-id")

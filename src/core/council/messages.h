@@ -260,6 +260,13 @@ struct Present {
   KS_FIELDS(node, refusal)
 };
 
+// From a node to each voter, and back: see Hailer.
+struct Hail {
+  bool is_answer = false;
+
+  KS_FIELDS(is_answer)
+};
+
 // A message between two nodes that have no direct path, on its way through a third.
 struct Relayed {
   Address from;
@@ -273,6 +280,6 @@ struct Relayed {
 using Message =
     std::variant<VoteRequest, VoteReply, Append, AppendReply, Hello, Answer, Redirect, Beat, Requests,
                  MapNews, SurvivingMap, Force, Relayed, RelayedRenewal, Renewals, Grants, RelayedAnswer,
-                 Sounding, Knock, Reach, Found, Unfounded, RollCall, Present, Obstacle>;
+                 Sounding, Knock, Reach, Found, Unfounded, RollCall, Present, Obstacle, Hail>;
 
 }  // namespace keyspan::council

@@ -134,6 +134,7 @@ class Participant::Impl {
                    },
                    [&](const Redirect& redirect) { lease_client_.receive(redirect); },
                    [&](const Beat& beat) { lease_client_.receive(beat); },
+                   [&](const Hail& hail) { lease_client_.receive(from, hail); },
                    [&](const MapNews& news) { lease_client_.receive(news); },
                    [&](const Requests& requests) { on_requests(from, requests); },
                    [&](SurvivingMap& survivor) {
@@ -335,6 +336,8 @@ void Participant::programs_gone(bool has_unsaved_pages) {
   impl_->lease_client().programs_gone(has_unsaved_pages);
 }
 void Participant::renew_soon() { impl_->lease_client().renew_soon(); }
+void Participant::note_call() { impl_->lease_client().note_call(); }
+bool Participant::is_cut_off() const { return impl_->lease_client().is_cut_off(); }
 void Participant::note_stop() { impl_->lease_client().note_stop(); }
 void Participant::call_roll() { impl_->lease_client().outsiders().call_roll(); }
 std::vector<Address> Participant::outsiders() const { return impl_->lease_client().outsiders().present(); }

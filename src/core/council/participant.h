@@ -112,6 +112,10 @@ class Participant {
   // Renew the lease before it is due. Sent once, and not at all if that could add to a leader's strain.
   void renew_soon();
 
+  // Whether most voters have stopped answering. A node that notes its calls finds that out sooner.
+  bool is_cut_off() const;
+  void note_call();
+
   // A shard has answered this node, so the loss of all of them can no longer pass for a reboot.
   void note_shard_answer();
 

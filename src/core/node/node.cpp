@@ -54,6 +54,8 @@ bool Node::poll() {
   cache_.limit_capacity(admission().budget().cache_capacity());
   if (council_.next_deadline() <= now) council_.tick();
   if (links_.next_deadline() <= now) links_.tick();
+  if (shards_.next_deadline() <= now) shards_.tick();
+  router_.set_paused(council_.is_cut_off());
   worked |= !backlog_.empty();
   open_until(now + Slice::kLength, backlog_);
   turn_ends_ = kNever;
@@ -76,8 +78,9 @@ bool Node::poll() {
 Time Node::next_deadline() const {
   if (!to_self_.empty() || !backlog_.empty() || links_.needs_flush() || shards_.has_copies_to_send())
     return Time::min();
-  return std::min({council_.next_deadline(), links_.next_deadline(), router_.next_deadline(),
-                   cache_.next_deadline(), caller_ ? caller_->next_deadline() : kNever});
+  return std::min({council_.next_deadline(), links_.next_deadline(), shards_.next_deadline(),
+                   router_.next_deadline(), cache_.next_deadline(),
+                   caller_ ? caller_->next_deadline() : kNever});
 }
 
 void Node::on_memory_reading(const replication::MemoryReading& reading) {
@@ -125,6 +128,7 @@ void Node::programs_gone() {
 }
 
 void Node::send(NodeId to, Lane lane, replication::Message message) {
+  if (lane == Lane::Calls && std::holds_alternative<replication::Submit>(message)) council_.note_call();
   const PollHint hint =
       std::visit(Overloaded{
                      [&](const replication::Submit&) { return poll_policy_.of_command(clock_.now()); },

@@ -63,8 +63,17 @@ struct Submit {
   Epoch epoch = 0;
   Origin origin;
   Command command;
+  std::optional<WallTime> made;  // if it is sent again
 
-  KS_FIELDS(shard, epoch, origin, command)
+  KS_FIELDS(shard, epoch, origin, command, made)
+};
+
+// Caller to an object shard's head, after all that it has sent again for a new epoch: see Lineup.
+struct Resent {
+  ShardId shard = 0;
+  Epoch epoch = 0;
+
+  KS_FIELDS(shard, epoch)
 };
 
 // Caller to each member but the head.
@@ -197,7 +206,7 @@ struct Invitation {
 };
 
 using Message = std::variant<Submit, Forward, Delivery, Copy, Copied, Hurry, Preview, RoomWanted, RoomGranted,
-                             Pressure, Invitation, Entrust, Receipt, Committed>;
+                             Pressure, Invitation, Entrust, Receipt, Committed, Resent>;
 
 inline ShardId shard_of(const Message& message) {
   return std::visit([](const auto& body) { return body.shard; }, message);

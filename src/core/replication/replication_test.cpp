@@ -299,9 +299,12 @@ TEST_F(ReplicationTest, ALargeShardMovesInPiecesAndWaitsForItsSlowestTarget) {
   largest_packet_ = 0;
   held_ = {3};
   propose(2, {4, 3}, 1);
-  ASSERT_FALSE(wire_.empty());
+  const auto piece = std::ranges::find_if(wire_, [](const Packet& packet) {
+    return std::holds_alternative<Copy>(*decode<Message>(packet.bytes));
+  });
+  ASSERT_NE(piece, wire_.end());
   EXPECT_LT(bytes_on_the_wire(), 3U << 20);
-  EXPECT_GT(std::get<Copy>(*decode<Message>(wire_.front().bytes)).size, text.size());
+  EXPECT_GT(std::get<Copy>(*decode<Message>(piece->bytes)).size, text.size());
   EXPECT_TRUE(activatable_.empty());
   held_.clear();
   run();

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/probe.h"
 #include "replication/budget.h"
+#include "replication/lineup.h"
 
 namespace keyspan::replication {
 namespace {
@@ -28,6 +29,7 @@ void Router::begin(const Origin& self, ShardClient& objects, ShardClient& pages)
 void Router::end() {
   sessions_.clear();
   lost_.clear();
+  unsent_.clear();
   owed_acknowledgement_.clear();
   acknowledge_at_ = kNever;
 }
@@ -44,7 +46,7 @@ void Router::submit(ShardId shard, Bytes command) {
     return;
   }
   Session& session = sessions_[shard];
-  session.unconfirmed.push_back(command);
+  session.unconfirmed.emplace_back(clock_.wall(), command);
   send(shard, session.confirmed + session.unconfirmed.size(), std::move(command));
   hurry(shard);
 }
@@ -55,9 +57,9 @@ void Router::deposit(ShardId shard, Bytes command) {
   Session& session = sessions_[shard];
   const bool at_an_end = !chain.empty() && (chain.front() == self_.node || chain.back() == self_.node);
   const size_t hops_in_order = chain.size() + (at_an_end ? 0 : 1);
-  if (hops_in_order <= 2 || lost_.contains(shard) || placement.epoch != session.epoch)
+  if (hops_in_order <= 2 || paused_ || lost_.contains(shard) || placement.epoch != session.epoch)
     return submit(shard, std::move(command));
-  session.unconfirmed.push_back(command);
+  session.unconfirmed.emplace_back(clock_.wall(), command);
   const Sequence sequence = session.confirmed + session.unconfirmed.size();
   session.deposited.push_back({sequence, chain.size()});
   send(shard, sequence, command, true);
@@ -69,16 +71,45 @@ void Router::deposit(ShardId shard, Bytes command) {
   }
 }
 
-void Router::send(ShardId shard, Sequence sequence, Bytes body, bool deposited) {
+void Router::send(ShardId shard, Sequence sequence, Bytes body, bool deposited,
+                  std::optional<WallTime> made) {
   const Placement& placement = map_.shards[shard];
   Session& session = sessions_[shard];
   // Between a new map and on_map the session is behind, and this command would overtake the resent ones.
   if (placement.chain.empty() || placement.epoch != session.epoch) return;
+  if (paused_ && sequence != 0 && !map_.settings.holds_pages(shard)) {
+    Sequence& first = unsent_.try_emplace(shard, sequence).first->second;
+    first = std::min(first, sequence);
+    return;
+  }
   session.unacknowledged_bytes = 0;
-  post_.send(
-      placement.chain.front(), lane_of(shard, map_.settings),
-      Submit{
-          shard, placement.epoch, self_, {sequence, session.received, std::move(body), horizon_, deposited}});
+  post_.send(placement.chain.front(), lane_of(shard, map_.settings),
+             Submit{shard,
+                    placement.epoch,
+                    self_,
+                    {sequence, session.received, std::move(body), horizon_, deposited},
+                    made});
+}
+
+void Router::send_again(ShardId shard, Sequence first) {
+  Sequence sequence = sessions_[shard].confirmed;
+  for (const auto& [made, command] : sessions_[shard].unconfirmed) {
+    if (++sequence >= first) send(shard, sequence, command, false, made);
+  }
+}
+
+void Router::say_resent(ShardId shard, const Chain& chain) {
+  if (map_.settings.holds_pages(shard) || chain.empty()) return;
+  const bool has_used =
+      !sessions_.empty() && sessions_[shard].confirmed + sessions_[shard].unconfirmed.size() > 0;
+  if (has_used || Lineup::awaits_all(map_))
+    post_.send(chain.front(), Lane::Calls, Resent{shard, map_.shards[shard].epoch});
+}
+
+void Router::set_paused(bool paused) {
+  paused_ = paused;
+  if (paused || unsent_.empty()) return;
+  for (const auto& [shard, first] : std::exchange(unsent_, {})) send_again(shard, first);
 }
 
 bool Router::is_headed_here(ShardId shard) const {
@@ -180,9 +211,14 @@ void Router::on_map(const MapChange& change) {
         former != 0 && (former != present || member->suspected))
       horizon_ = std::max(horizon_, map_.version);
   }
-  if (sessions_.empty()) return;
-  for (ShardId shard : change.shards) follow_placement(shard);
-  catch_up();
+  for (ShardId shard : change.shards) {
+    if (!sessions_.empty()) {
+      follow_placement(shard);
+    } else if (const Placement& placement = map_.shards[shard]; placement.birth != placement.epoch) {
+      say_resent(shard, placement.chain);
+    }
+  }
+  if (!sessions_.empty()) catch_up();
 }
 
 void Router::follow_placement(ShardId shard) {
@@ -200,9 +236,10 @@ void Router::follow_placement(ShardId shard) {
   session.birth = placement.birth;
   if (std::exchange(session.epoch, placement.epoch) != placement.epoch) {
     session.deposited.clear();
-    Sequence sequence = session.confirmed;
-    for (const Bytes& command : session.unconfirmed) send(shard, ++sequence, command);
+    send_again(shard, 0);
+    if (placement.birth != placement.epoch) say_resent(shard, placement.chain);
   }
+  if (placement.move) say_resent(shard, placement.move->chain);  // opens the path to the next head
   if (!session.unconfirmed.empty()) hurry(shard);
 }
 

@@ -35,6 +35,9 @@ class Router final : public ShardPort {
   void on_receipt(Receipt receipt);
   void on_map(const MapChange& change);
 
+  // While it is paused, commands for object shards wait here, as if this node were cut off alone.
+  void set_paused(bool paused);
+
   Time next_deadline() const;
   void tick();
 
@@ -50,7 +53,7 @@ class Router final : public ShardPort {
     Epoch epoch = 0;    // under which `unconfirmed` was last sent
     Epoch hurried = 0;  // the last move that was asked to hurry
     Sequence confirmed = 0;
-    std::vector<Bytes> unconfirmed;  // the commands after `confirmed`
+    std::vector<std::pair<WallTime, Bytes>> unconfirmed;  // the commands after `confirmed`
     Sequence received = 0;
     size_t unacknowledged_bytes = 0;
     std::pair<Epoch, Sequence> previewed;  // the last such notice
@@ -59,7 +62,10 @@ class Router final : public ShardPort {
 
   ShardClient& client(ShardId shard) const;
   void follow_placement(ShardId shard);
-  void send(ShardId shard, Sequence sequence, Bytes body, bool deposited = false);
+  void send(ShardId shard, Sequence sequence, Bytes body, bool deposited = false,
+            std::optional<WallTime> made = {});
+  void send_again(ShardId shard, Sequence first);
+  void say_resent(ShardId shard, const Chain& chain);
   void hurry(ShardId shard);
   void report_losses();
 
@@ -75,6 +81,8 @@ class Router final : public ShardPort {
   std::vector<Session> sessions_;               // empty between incarnations
   std::vector<Delivery> early_;    // for an incarnation or an epoch that this node has not yet heard of
   absl::btree_set<ShardId> lost_;  // to be reported
+  bool paused_ = false;
+  std::map<ShardId, Sequence> unsent_;  // each one's first command that the pause has kept back
   absl::btree_set<ShardId> owed_acknowledgement_;
   Time acknowledge_at_ = kNever;
 };

@@ -8,6 +8,7 @@
 #include "model/cluster_map.h"
 #include "replication/admission.h"
 #include "replication/copy_queue.h"
+#include "replication/lineup.h"
 #include "replication/page_steering.h"
 #include "replication/steering.h"
 #include "replication/transfer.h"
@@ -15,7 +16,7 @@
 namespace keyspan::replication {
 
 // This node's places in chains: orders commands as a head, answers as a tail, and seals, sends and receives
-// copies as the cluster map says. It uses no time-outs, so a false suspicion costs only a move.
+// copies as the cluster map says. Its safety needs no time-out, so a false suspicion costs only a move.
 class ShardHost {
  public:
   // Asks the council to activate a move whose copies are all in place.
@@ -27,6 +28,9 @@ class ShardHost {
   // Takes every message but those for Router.
   void on_message(NodeId from, Message message);
   void on_map(const MapChange& change);
+
+  Time next_deadline() const { return lineup_.next_deadline(); }
+  void tick();
 
   // Does a bounded amount of work on the copies whose turn has come. True if there was any.
   bool send_copies();
@@ -99,6 +103,7 @@ class ShardHost {
                        return shards_[id].replica ? shards_[id].replica->bytes_charged() : INT64_MAX;
                      }};
   PageSteering page_steering_{self_, map_, clock_, post_, [this](ShardId id) { return bytes_of(id); }};
+  Lineup lineup_{map_, clock_};
   CopyQueue copies_;
   std::map<ShardId, OutgoingCopy> outgoing_;  // until every target has confirmed it
   ShardId advanced_last_ = 0;

@@ -85,9 +85,10 @@ struct Get {
   int32_t key = 0;
   uint64_t size = 0;
   int32_t flags = 0;
+  std::optional<uint32_t> first_value;  // of a named semaphore
 
   auto operator<=>(const Get&) const = default;
-  KS_FIELDS(kind, key, size, flags)
+  KS_FIELDS(kind, key, size, flags, first_value)
 };
 
 struct SemOp {

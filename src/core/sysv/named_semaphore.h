@@ -10,4 +10,10 @@ inline constexpr int kNamedSemaphore = 1 << 24;
 // A command of shmctl, for such a segment: IPC_RMID, except that only the first succeeds.
 inline constexpr int kUnlinkSemaphore = 0x6b73;
 
+// The size in a shmget with that flag has the semaphore's first value above this many bits.
+inline constexpr int kFirstValueShift = 32;
+
+// A command of shmctl that gives that value, or EINVAL if the segment has been restored since.
+inline constexpr int kGetFirstValue = 0x6b75;
+
 }  // namespace keyspan::sysv

@@ -110,6 +110,8 @@ struct Update {
     Withdraw,  // the thread is dead or stopped
     Alive,     // answers an AskAlive
     TimeOut,   // answers an Asleep
+    Park,      // its thread may be let go, and could then stop unseen
+    Unpark,    // it is held again
     Stored,    // a receive into a segment has put its message there, or never will
   };
 
@@ -224,12 +226,14 @@ struct AttachNews {
   KS_FIELDS(segment, succeeded, question)
 };
 
-// Answers an AskRecount, once the node has reported every change to its mappings.
+// Answers an AskRecount, once the node has reported every change to its mappings or, for sets, has withdrawn
+// its stopped threads' calls.
 struct Recounted {
   KeySpaceId space = kDefaultSpace;
   Ticket number = 0;
+  Kind kind = Kind::Segment;
 
-  KS_FIELDS(space, number)
+  KS_FIELDS(space, number, kind)
 };
 
 // Answered with Done, which comes after every offer made so far. Its value is 1 if `sleeper` may be shown
@@ -238,7 +242,7 @@ struct Ping {
   CallId call = 0;
   Kind kind = Kind::Set;
   int32_t object = 0;
-  CallId sleeper = 0;  // if a program is looking at its thread's state
+  CallId sleeper = 0;  // a program is looking at its thread's state, or it is about to be parked
 
   KS_FIELDS(call, kind, object, sleeper)
 };
@@ -312,8 +316,9 @@ struct Removed {
 struct AskRecount {
   KeySpaceId space = kDefaultSpace;
   Ticket number = 0;
+  Kind kind = Kind::Segment;
 
-  KS_FIELDS(space, number)
+  KS_FIELDS(space, number, kind)
 };
 
 // The call would create an object beyond the home's quota. It is to ask the quota server, then come back with

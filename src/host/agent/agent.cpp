@@ -198,6 +198,7 @@ void Agent::serve(PidRange pids) {
           [this](pid_t runner, const std::string& name, auto done) {
             key_spaces_->enter(runner, name, spreader_->guests().space_of(runner), std::move(done));
           },
+      .await_limits = [this](std::function<void()> done) { space_watch_->when_known(std::move(done)); },
   };
   warden_ = std::make_unique<warden::Warden>(loop_, run_dir_, pids, settings, lease_end_, std::move(hooks));
   const auto space_of = [this](pid_t thread) -> absl::StatusOr<sysv::KeySpaceId> {

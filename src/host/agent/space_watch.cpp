@@ -1,5 +1,7 @@
 #include "agent/space_watch.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/codec.h"
 
 namespace keyspan::agent {
@@ -23,6 +25,10 @@ void SpaceWatch::resume() {
   node_.caller()->call({}, watch, *this);
 }
 
+void SpaceWatch::when_known(std::function<void()> done) {
+  is_known_ ? done() : waiting_.push_back(std::move(done));
+}
+
 sysv::Overrides SpaceWatch::overrides(KeySpaceId space) const {
   const auto found = spaces_.find(space);
   return found == spaces_.end() ? sysv::Overrides() : found->second.overrides;
@@ -30,6 +36,10 @@ sysv::Overrides SpaceWatch::overrides(KeySpaceId space) const {
 
 void SpaceWatch::on_result(sysv::CallId /*call*/, sysv::Result result) {
   is_open_ = false;
+  const absl::Cleanup tell = [this] {
+    is_known_ = true;
+    for (const std::function<void()>& done : std::exchange(waiting_, {})) done();
+  };
   std::optional<sysv::Bulletin> bulletin = decode<sysv::Bulletin>(result.data);
   if (!bulletin) return;
   version_ = bulletin->version;

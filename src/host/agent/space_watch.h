@@ -18,6 +18,9 @@ class SpaceWatch final : sysv::Waiter {
   // Call it when the map changes, since the directory may have been lost and be back.
   void resume();
 
+  // Calls `done` once the directory has first answered, or turned out to be lost.
+  void when_known(std::function<void()> done);
+
   Time next_deadline() const { return look_at_; }
   void tick();
 
@@ -38,6 +41,8 @@ class SpaceWatch final : sysv::Waiter {
   node::Node& node_;
   const std::function<void()> on_change_;
   bool is_open_ = false;
+  bool is_known_ = false;
+  std::vector<std::function<void()>> waiting_;
   uint64_t version_ = 0;
   KeySpaceId applicant_ = sysv::kDefaultSpace;
   uint64_t wanted_ = 0;

@@ -100,7 +100,10 @@ void Dispatcher::sweep(size_t count) {
   give_up_sleep_checks();
   review_parked();
   for (count = std::min(count, thread_table_.size()); count > 0; --count) {
-    if (Thread* thread = sweep_one()) review(*thread);
+    if (Thread* thread = sweep_one()) {
+      review_thawed(*thread);
+      review(*thread);
+    }
   }
 }
 

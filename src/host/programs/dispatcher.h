@@ -74,6 +74,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   Disturbance disturbance_of(const Thread& thread) const;
   void note_interrupt(Thread& thread);
   void review_woken();
+  void review_thawed(Thread& thread);
   void review(Thread& thread);
   void interrupt(Thread& thread, Disturbance why);
   void restart(Thread& thread);
@@ -87,6 +88,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   size_t digest_of(const Thread& thread) const;
   void review_parked();
   void review_parked(Thread& thread);
+  void review_parked(sysv::CallId call) override;
   bool has_strayed(Thread& thread);
   void withdraw(Thread& thread, Disturbance why);
 

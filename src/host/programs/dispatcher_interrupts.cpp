@@ -34,17 +34,25 @@ void Dispatcher::on_interrupt(pid_t host_tid) {
 }
 
 void Dispatcher::note_interrupt(Thread& thread) {
+  if (!thread.call->woken) thread.call->sleeps_broken = thread.process.sleeps_broken;
   if (!std::exchange(thread.call->woken, true))
     thread.call->woken_at = std::min(clock_.now(), swept_at_ + kLongestSweepGap);
-  thread.call->excused = is_node_frozen() || clock_.now() < frozen_until_;
+  thread.call->excused = is_node_frozen() || (thread.may_feel_freeze && clock_.now() < frozen_until_);
   woken_.push_back(thread.host_tid);
 }
 
 void Dispatcher::set_frozen(bool frozen) {
   frozen_until_ = frozen ? kNever : clock_.now() + kThawTime;
+  for (const auto& [key, thread] : thread_table_.threads()) thread->may_feel_freeze = true;
   for (const auto& [id, thread] : calls_) {
     if (thread->call->woken) note_interrupt(*thread);
   }
+}
+
+// A thread that the freezer has woken cannot show state S until it has been through the freeze.
+void Dispatcher::review_thawed(Thread& thread) {
+  if (!thread.may_feel_freeze || clock_.now() >= frozen_until_ || is_node_frozen()) return;
+  if (proc::sleeps_by_itself(node_proc_, thread.subject.tid)) thread.may_feel_freeze = false;
 }
 
 // The node's own freeze, which may begin or end during the look, counts as Ignored.
@@ -93,6 +101,7 @@ void Dispatcher::review(Thread& thread) {
 void Dispatcher::interrupt(Thread& thread, Disturbance why) {
   if (thread.call->interrupted) return;
   thread.call->interrupted = why;
+  thread.call->is_chosen = why == Disturbance::Handler && !is_about_to_pause(thread.host_tid);
   caller_.interrupt(thread.call->id, EINTR);
 }
 
@@ -116,11 +125,17 @@ void Dispatcher::end_interrupted(Thread& thread, bool has_slept) {
   }
   if (call.yields_to_signal) return finish(thread, kHandleFirst);
   if (!was_woken) return finish(thread, kResubmit);
-  // The kernel chose this thread for the signal, but another may have taken it while this one was held. A
-  // thaw wakes them all, and then only the first thread is known to be the kernel's choice.
-  const bool was_chosen = call.interrupted == Disturbance::Handler &&
-                          (!call.excused || thread.host_tid == thread.process.host_pid);
-  if (call.handled || fails || was_chosen) return finish(thread, -EINTR);
+  // While the signal is pending, whoever runs its handler gets EINTR, as on Linux. But another thread may
+  // have taken it only because the chosen one was held. It still ends this sleep, unless it may have ended
+  // another.
+  const bool was_robbed = call.is_chosen && proc::due_signals(thread.host_tid).handled == 0 &&
+                          call.sleeps_broken == thread.process.sleeps_broken;
+  ++thread.process.sleeps_broken;
+  // A thaw wakes all threads, and then only the first is known to have been woken by the signal too.
+  const bool was_signalled = call.interrupted == Disturbance::Handler &&
+                             (!call.excused || thread.host_tid == thread.process.host_pid);
+  if (call.handled || fails || (was_signalled && (call.op == Op::Semop || was_robbed)))
+    return finish(thread, -EINTR);
   restart(thread);
   forget_call(thread);
 }

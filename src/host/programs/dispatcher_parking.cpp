@@ -31,7 +31,7 @@ void Dispatcher::park(Thread& thread) {
     return interrupt(thread, why);
   call.digest = digest_of(thread);
   call.parked_at = clock_.now();
-  call.woken = call.excused = false;
+  call.woken = call.excused = thread.may_feel_freeze = false;
   thread.slot->parked.store(1);
   caller_.set_parked(call.id, true);
   restart(thread);
@@ -86,10 +86,19 @@ void Dispatcher::review_parked() {
   }
 }
 
+void Dispatcher::review_parked(sysv::CallId call) {
+  const auto found = calls_.find(call);
+  if (found != calls_.end() && !found->second->call->ioctl) review_parked(*found->second);
+}
+
 void Dispatcher::review_parked(Thread& thread) {
   if (thread.call->interrupted) return;
   if (const Disturbance why = find_disturbance(thread.host_tid); halts(why)) return withdraw(thread, why);
-  if (job_control_of(thread.host_tid).is_stopped) return withdraw(thread, Disturbance::Stop);
+  // A traced thread stops twice for one signal, and shows neither for an instant in between.
+  for (int look = 0; look < 2; ++look) {
+    const JobControl control = job_control_of(thread.host_tid);
+    if (control.is_stopped || control.stop) return withdraw(thread, Disturbance::Stop);
+  }
   if (has_strayed(thread)) withdraw(thread, Disturbance::Trap);
 }
 

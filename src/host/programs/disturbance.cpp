@@ -23,4 +23,10 @@ Disturbance find_disturbance(pid_t host_tid) {
   return due.tracer != 0 ? Disturbance::Ignored : Disturbance::Unknown;
 }
 
+bool is_about_to_pause(pid_t host_tid) {
+  if (proc::due_signals(host_tid).stopping != 0) return true;
+  const JobControl control = job_control_of(host_tid);
+  return control.stop || control.freeze;
+}
+
 }  // namespace keyspan::programs

@@ -22,4 +22,7 @@ constexpr bool halts(Disturbance why) { return why == Disturbance::Death || why 
 // The first of those that applies.
 Disturbance find_disturbance(pid_t host_tid);
 
+// Whether Stop or Freeze applies, even after a handler.
+bool is_about_to_pause(pid_t host_tid);
+
 }  // namespace keyspan::programs

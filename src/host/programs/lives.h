@@ -29,6 +29,7 @@ struct Process {
   bool may_share_undo = false;   // with a child
   uint64_t image = 0;            // Hello::image, once one has come
   uint64_t execs = 0;            // count_execs(), as of `memory`
+  uint64_t sleeps_broken = 0;    // of its threads, by signals and stops
   bool is_exiting = false;       // and its pages are being saved
   bool left_early = false;       // its exit no longer waits for that, but its report does
   std::weak_ptr<ExitHold> hold;  // what keeps its exit or exec waiting for the saves

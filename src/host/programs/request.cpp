@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "abi/marshal.h"
+#include "sysv/named_semaphore.h"
 
 namespace keyspan::programs {
 namespace {
@@ -64,7 +65,10 @@ std::optional<sysv::Request> to_request(const Frame& frame, std::span<const std:
     case Op::Msgget:
       return sysv::Get{Kind::Queue, frame.id, 0, frame.flags};
     case Op::Shmget:
-      return sysv::Get{Kind::Segment, frame.id, frame.size, frame.flags};
+      if ((frame.flags & sysv::kNamedSemaphore) == 0)
+        return sysv::Get{Kind::Segment, frame.id, frame.size, frame.flags};
+      return sysv::Get{Kind::Segment, frame.id, static_cast<uint32_t>(frame.size), frame.flags,
+                       frame.size >> sysv::kFirstValueShift};
     case Op::Semctl:
       return control(Kind::Set, frame, input, sizeof(semid_ds));
     case Op::Msgctl:

@@ -73,7 +73,11 @@ struct signal_struct {
 struct list_head {
   struct list_head* prev;
 };
+struct kernel_siginfo {
+  int si_signo;
+};
 struct task_struct {
+  struct kernel_siginfo* last_siginfo;
   struct list_head children;
   struct list_head sibling;
   struct signal_struct* signal;
@@ -156,6 +160,7 @@ SEC("raw_tp/none") int read_stamp(void* unused) {
   const struct task_struct* task = find_thread(call.thread);
   call.process_flags = BPF_CORE_READ(task, signal, flags);
   call.execs = BPF_CORE_READ(task, self_exec_id);
+  call.traced_signal = BPF_CORE_READ(task, last_siginfo, si_signo);
   if (task == NULL || (BPF_CORE_READ(task, flags) & kExiting) != 0) return 0;
   call.job_control = BPF_CORE_READ(task, jobctl);
   call.until_alarm = until_alarm(BPF_CORE_READ(task, signal));

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <csignal>
 #include <stdexcept>
 
 #include "bpf/object.h"
@@ -87,11 +88,12 @@ Time CredentialStamp::alarm(Time now) const {
 JobControl job_control_of(pid_t host_tid) {
   // From linux/sched/jobctl.h.
   constexpr int kStopPending = 17, kTrapStop = 19, kListening = 22, kTrapFreeze = 23, kStopped = 26;
-  const auto has = [bits = examine(host_tid).job_control](int bit) { return (bits >> bit & 1) != 0; };
+  const StampCall found = examine(host_tid);
+  const auto has = [bits = found.job_control](int bit) { return (bits >> bit & 1) != 0; };
   return {.stop = has(kStopPending),
           .trap = has(kTrapStop),
           .freeze = has(kTrapFreeze),
-          .is_stopped = has(kStopped) || has(kListening)};
+          .is_stopped = has(kStopped) || has(kListening) || found.traced_signal == SIGSTOP};
 }
 
 }  // namespace keyspan::programs

@@ -34,6 +34,8 @@ struct Thread {
     bool woken = false;                      // the ioctl has had its one interrupt
     Time woken_at;
     bool excused = false;                        // the node's own freeze may have sent that
+    bool is_chosen = false;                      // by the kernel, to run a handler
+    uint64_t sleeps_broken = 0;                  // its process's count, as it was woken
     bool is_catching_up = false;                 // with its home, before it is parked
     bool yields_to_signal = false;               // it has refused an offer for that reason
     std::optional<Disturbance> interrupted;      // why its home was asked to end it
@@ -72,11 +74,12 @@ struct Thread {
   bool cap_kill = false;
   bool has_user_namespace = false;
   bool is_new = true;
-  bool uses_objects = false;   // a shell has a slot too, for its stat and wait
-  bool has_undo_list = false;  // of its own
-  uint64_t last_intent = 0;    // see Precedence
-  uint64_t turn = 0;           // see CallGate
-  std::string cgroup;          // read when the gate first needs it
+  bool may_feel_freeze = false;  // the node's last freeze may yet interrupt its call
+  bool uses_objects = false;     // a shell has a slot too, for its stat and wait
+  bool has_undo_list = false;    // of its own
+  uint64_t last_intent = 0;      // see Precedence
+  uint64_t turn = 0;             // see CallGate
+  std::string cgroup;            // read when the gate first needs it
   std::optional<Call> call;
   std::optional<Unclaimed> unclaimed;
   std::vector<Overflow> overflows;  // more than one if handlers make calls

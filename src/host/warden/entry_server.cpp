@@ -25,12 +25,13 @@ constexpr char kStraysKilled[] =
 }  // namespace
 
 EntryServer::EntryServer(os::EventLoop& loop, const fs::path& run_dir, Control& control, Cgroups& groups,
-                         SpaceTags& tags, FindSpace find_space, Settle settle)
+                         SpaceTags& tags, FindSpace find_space, AwaitLimits await_limits, Settle settle)
     : loop_(loop),
       control_(control),
       groups_(groups),
       tags_(tags),
       find_space_(std::move(find_space)),
+      await_limits_(std::move(await_limits)),
       settle_(std::move(settle)),
       socket_path_(run_dir / kEntrySocket),
       shim_(shim_path()) {
@@ -148,8 +149,11 @@ void EntryServer::welcome(Runner& runner) {
 
 void EntryServer::on_readable(const std::shared_ptr<Runner>& runner) {
   const std::optional<Packet> packet = receive_packet(runner->socket.get());
-  if (packet && packet->kind == EntryPacket::Knock && !std::exchange(runner->knocked, true))
-    return on_knock(runner, packet->text);
+  if (packet && packet->kind == EntryPacket::Knock && !std::exchange(runner->knocked, true)) {
+    return await_limits_([this, weak = std::weak_ptr(runner), name = packet->text] {
+      if (const std::shared_ptr<Runner> waiting = weak.lock()) on_knock(waiting, name);
+    });
+  }
   if (packet && packet->kind == EntryPacket::Trace && runner->welcomed)
     return start_tracer(packet->descriptors[0]);
   if (!packet || packet->kind != EntryPacket::Ended || !runner->welcomed ||

@@ -17,9 +17,10 @@ class EntryServer {
  public:
   using Settle = decltype(Hooks::settle);
   using FindSpace = decltype(Hooks::find_space);
+  using AwaitLimits = decltype(Hooks::await_limits);
 
   EntryServer(os::EventLoop& loop, const std::filesystem::path& run_dir, Control& control, Cgroups& groups,
-              SpaceTags& tags, FindSpace find_space, Settle settle);
+              SpaceTags& tags, FindSpace find_space, AwaitLimits await_limits, Settle settle);
   ~EntryServer();
 
   // Call after a thaw.
@@ -68,6 +69,7 @@ class EntryServer {
   Cgroups& groups_;
   SpaceTags& tags_;
   FindSpace find_space_;
+  AwaitLimits await_limits_;
   Settle settle_;
   std::filesystem::path socket_path_;
   std::string shim_;

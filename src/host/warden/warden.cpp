@@ -164,7 +164,7 @@ class Warden::Impl {
     pid_namespace_ = open_file(fmt::format("/proc/{}/ns/pid", first_processes_.back()), O_RDONLY);
     ipc_namespace_ = open_file("/proc/thread-self/ns/ipc", O_RDONLY);
 
-    entry_.emplace(loop, run_dir, *control_, groups_, space_tags_, hooks_.find_space,
+    entry_.emplace(loop, run_dir, *control_, groups_, space_tags_, hooks_.find_space, hooks_.await_limits,
                    [this](KeySpaceId space, std::function<void()> done) {
                      // A program that died with init must hear why, not that all is well.
                      if (control_->ending || has_lost_a_namespace()) on_guard_lost();

@@ -58,6 +58,9 @@ struct Hooks {
   std::function<void(pid_t runner, const std::string& name,
                      std::function<void(absl::StatusOr<KeySpace>)> done)>
       find_space;
+
+  // No program enters before the key spaces' limits are known. `done` is called as for `settle`.
+  std::function<void(std::function<void()> done)> await_limits = [](const auto& done) { done(); };
 };
 
 // Starts the warden process, the pid namespaces, and `run_dir`/entry.sock.

@@ -158,6 +158,7 @@ void LeaseClient::receive(const Redirect& redirect) {
 void LeaseClient::take_grant(const Grant& grant, MapVersion version) {
   if (grant.incarnation == kNoIncarnation || grant.incarnation != lease_wanted()) return;
   if (grant.from > context_.clock.real()) return;
+  hailer_.confirm();
   // The leader made sure of its office after the request arrived, so its map is as new as any was then.
   for (Doubt& doubt : doubts_) {
     if (!doubt.needed && doubt.since < grant.from) doubt.needed = version;
@@ -340,6 +341,20 @@ void LeaseClient::receive(const Beat& beat) {
   if (beat.node == ward_) ward_heard_at_ = context_.now();
 }
 
+void LeaseClient::receive(const Address& from, const Hail& hail) {
+  if (hail.is_answer) return hailer_.on_answer(from, voters_);
+  context_.post.send(from, Hail{true});
+}
+
+// A node that makes no calls, or is one of a crowd, hails only once a renewal is overdue.
+void LeaseClient::keep_contact() {
+  const Duration overdue = std::max(renewal(), kQuickRetry) + (has_lease_relay() ? relay_patience() : kBeat);
+  if (is_in_crowd()) return static_cast<void>(hailer_.step(voters_, renewal() + retry(), retry()));
+  const bool is_calling = context_.now() - called_at_ < kWardSilence;
+  // A Hello finds its way round a broken path.
+  if (hailer_.step(voters_, is_calling ? kWardSilence : overdue, kBeat) && !unanswered_since_) hurry();
+}
+
 bool LeaseClient::ward_is_silent() const {
   return ward_ != kNoNode && context_.now() - ward_heard_at_ > kWardSilence;
 }
@@ -417,6 +432,7 @@ void LeaseClient::step() {
   settle_doubts();
   if (context_.now() >= beat_at_) watch();
   if (removed_) return;
+  if (running_ != kNoIncarnation) keep_contact();
   if (context_.now() >= relayed_at_) send_relayed();
   if (context_.now() >= hello_at_) say_hello();
   if (!requests_.empty()) send_requests();

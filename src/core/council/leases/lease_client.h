@@ -6,6 +6,7 @@
 #include <string>
 
 #include "council/context.h"
+#include "council/leases/hailer.h"
 #include "council/map/map_copy.h"
 #include "council/membership/outsiders.h"
 
@@ -21,6 +22,7 @@ class LeaseClient {
   void receive(const RelayedAnswer& receipt);
   void receive(const Redirect& redirect);
   void receive(const Beat& beat);
+  void receive(const Address& from, const Hail& hail);
   void receive(const MapNews& news);
 
   void beat_now() { beat_at_ = context_.now(); }
@@ -32,6 +34,8 @@ class LeaseClient {
   void programs_gone(bool has_unsaved_pages);
   void leave(const std::string& reason);  // calls the listener
   void renew_soon();
+  void note_call() { called_at_ = context_.now(); }
+  bool is_cut_off() const { return hailer_.is_cut_off(); }
   void note_shard_answer() { witness_ = true; }
   void note_stop() { stopping_ = true; }
   bool runs_on() const { return !stopping_ && !removed_; }
@@ -72,6 +76,7 @@ class LeaseClient {
   void say_hello();
   std::vector<Address> go_betweens();
   void watch();
+  void keep_contact();
   bool is_settled(const Request& request) const;
   void send_requests();
 
@@ -80,6 +85,8 @@ class LeaseClient {
   MapCopy copy_;
   Outsiders outsiders_{context_, copy_.map()};
   Time started_;
+  Hailer hailer_{context_};
+  Time called_at_ = kLongAgo;
 
   std::optional<Address> leader_;
   std::optional<Address> suggested_;  // as a go-between

@@ -53,6 +53,9 @@ void Membership::drain(NodeId node) {
 void Membership::stop(NodeId node) { to_stop_.insert(node); }
 
 void Membership::forget(NodeId node) {
+  // The only listed machine can never pass its seat on, so it could neither leave the map nor be admitted
+  // again.
+  if (node == context_.self.node && context_.configured == std::vector{context_.self.address}) return;
   if (ledger_.map().find(node) != nullptr) roster_.find(node)->forgotten = true;
 }
 

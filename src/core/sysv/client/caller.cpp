@@ -243,23 +243,27 @@ bool Caller::stop_awaiting_save(CallId call) {
 }
 
 void Caller::catch_up(CallId call, std::function<void()> done) {
-  ping(call, false, [done = std::move(done)](bool) { done(); });
+  ping(call, true, [done = std::move(done)](bool) { done(); });
 }
 
-void Caller::ping(CallId call, bool shows, std::function<void(bool)> done) {
+void Caller::ping(CallId call, bool parks, std::function<void(bool)> done) {
   const auto found = calls_.find(call);
   if (found == calls_.end()) return done(false);
   Pending& pending = found->second;
   const std::function<void()> at_end = [done] { done(false); };
   if (!pending.shard || !pending.may_sleep) return pending.followers.push_back(at_end);
+  if (parks) report_parking(call, Update::Verb::Park);
+  // A parked call's offer lapses if its thread stops, and what it would have taken goes to another. So its
+  // waker must wait, as for one that was seen.
+  const bool takes_nothing = pending.expiring && !releases(pending.expiring->request);
   const CallId id = ++last_id_;
   gatherer_.gather(
-      id, Ping{id, pending.kind, pending.object, shows ? call : 0}, {*pending.shard},
-      [this, call, shows, at_end, offer = pending.last_offer, expiries = pending.expiries,
+      id, Ping{id, pending.kind, pending.object, parks && takes_nothing ? 0 : call}, {*pending.shard},
+      [this, call, parks, at_end, offer = pending.last_offer, expiries = pending.expiries,
        done = std::move(done)](const std::vector<Notice::Body>& answers) {
         const auto open = calls_.find(call);
         if (open == calls_.end() || open->second.last_offer != offer || open->second.expiries != expiries)
-          return ping(call, shows, done);
+          return ping(call, parks, done);
         const bool is_asleep = !answers.empty() && std::get<Done>(answers.front()).value != 0;
         open->second.claiming && !is_asleep ? open->second.followers.push_back(at_end) : done(is_asleep);
       });
@@ -295,7 +299,13 @@ void Caller::set_parked(CallId call, bool parked) {
   const auto found = calls_.find(call);
   if (found == calls_.end()) return;
   found->second.parked = parked;
+  if (!parked) report_parking(call, Update::Verb::Unpark);
   if (deferred_.erase(call) != 0) answer_offers(call);
+}
+
+// Only a set counts its sleepers.
+void Caller::report_parking(CallId call, Update::Verb verb) {
+  if (has_left(call) && calls_.at(call).kind == Kind::Set) update(call, calls_.at(call), verb);
 }
 
 // ---- Notices ----
@@ -432,8 +442,14 @@ void Caller::claim(CallId call, const Offer& offer) {
 
 void Caller::on_question(ShardId shard, const AskRecount& question) {
   const std::function<void()> answer = while_alive([this, shard, question] {
-    port_.submit(shard, encode_command(Recounted{question.space, question.number}));
+    port_.submit(shard, encode_command(Recounted{question.space, question.number, question.kind}));
   });
+  if (question.kind == Kind::Set) {
+    for (const CallId call :
+         calls_where([&](const Pending& each) { return each.parked && each.shard == shard; }))
+      calls_.at(call).waiter->review_parked(call);
+    return answer();
+  }
   recounter_ ? recounter_(question.space, answer) : answer();
 }
 

@@ -41,6 +41,9 @@ class Waiter {
   // After can_claim: how long ago a thread that is still held in its call was killed.
   virtual std::optional<Duration> dead_for(CallId /*call*/) { return std::nullopt; }
 
+  // Withdraws a parked call if its thread has stopped or gone elsewhere.
+  virtual void review_parked(CallId /*call*/) {}
+
   // The call has gone to sleep, and its time-out ends then.
   virtual void on_deadline(CallId /*call*/, Time /*deadline*/) {}
 };
@@ -98,11 +101,11 @@ class Caller final : public ShardClient {
   bool stop_awaiting_save(CallId call);
 
   // Calls `done` once the call has taken all that its home has offered so far, or has ended. In a rare race
-  // that is never, so set a limit.
+  // that is never, so set a limit. Only then may the call be parked.
   void catch_up(CallId call, std::function<void()> done);
 
   // The same, and tells whether it sleeps at its home. If so, whatever wakes it will wait for its claim.
-  void show_asleep(CallId call, std::function<void(bool asleep)> done) { ping(call, true, std::move(done)); }
+  void show_asleep(CallId call, std::function<void(bool asleep)> done) { ping(call, false, std::move(done)); }
 
   // Nobody knows yet whether a parked call's thread will come back to it. The call keeps its place, and its
   // offer waits until it is unparked or withdrawn. Unparking may end it.
@@ -242,7 +245,8 @@ class Caller final : public ShardClient {
   ShardId home_of(const Invoke& invoke);
   void submit(Pending& pending, ShardId shard, const Command& command);
   void update(CallId call, const Pending& pending, Update::Verb verb, const Offer& offer = {});
-  void ping(CallId call, bool shows, std::function<void(bool asleep)> done);
+  void ping(CallId call, bool parks, std::function<void(bool asleep)> done);
+  void report_parking(CallId call, Update::Verb verb);
   std::vector<CallId> calls_where(const std::function<bool(const Pending&)>& wanted) const;
   void finish(CallId call, Result result);
   void on_saved(SaveQueue::Place place);

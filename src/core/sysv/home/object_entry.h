@@ -37,8 +37,8 @@ struct ObjectEntry {
     ++undos_waiting;
   }
 
-  // An interrupt or a withdrawal, if its call is in the backlog.
-  void end_early(const Origin& from, const Update& update, const StepContext& context) {
+  // An interrupt, a withdrawal or news of parking, if its call is in the backlog.
+  void update_backlog(const Origin& from, const Update& update, const StepContext& context) {
     const auto task = std::ranges::find_if(backlog, [&](const Task& waiting) {
       const auto* call = std::get_if<Call>(&waiting);
       return call != nullptr && call->from == from && call->id == update.call;
@@ -46,6 +46,8 @@ struct ObjectEntry {
     if (task == backlog.end()) return;
     if (update.verb == Update::Verb::Interrupt) {
       std::get<Call>(*task).interrupted = update.error;
+    } else if (update.verb != Update::Verb::Withdraw) {
+      std::get<Call>(*task).note_parking(update.verb);
     } else {
       context.reply(std::get<Call>(*task), -kNeverSlept);
       backlog.erase(task);

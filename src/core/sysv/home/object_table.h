@@ -44,7 +44,7 @@ class ObjectTable {
         slots_(birth) {}
 
   void call(Call call, const StepContext& context) {
-    if constexpr (kIsSegment) call.entered = call.arrived = recount_.stamp();
+    if constexpr (kIsSegment || kIsSet) call.entered = call.arrived = recount_.stamp();
     if (std::holds_alternative<Get>(call.request)) return get(std::move(call), context);
     Entry* entry = find(call);
     if (entry == nullptr) return context.reply(call, -EINVAL);
@@ -59,7 +59,9 @@ class ObjectTable {
       return;
     Entry* entry = find(update.object, false);
     if (entry == nullptr) return;
-    if (withdraws || update.verb == Update::Verb::Interrupt) entry->end_early(from, update, context);
+    using enum Update::Verb;
+    if (withdraws || update.verb == Interrupt || update.verb == Park || update.verb == Unpark)
+      entry->update_backlog(from, update, context);
     apply(*entry, from, update, context);
   }
 
@@ -479,6 +481,9 @@ class ObjectTable {
       KS_PROBE("sysv: a call expires");
       return context.tell(call.from, call.id, Expired{context.step.wall});
     }
+    if constexpr (kIsSet) {
+      if (recount_.hold_call(entry.object, call, context)) return;
+    }
     const uint32_t mode = entry.object.header.mode;
     const bool is_named = (mode & kNamedSemaphore) != 0;
     if (is_named) call.subject.credentials = for_files(std::move(call.subject.credentials));
@@ -527,7 +532,7 @@ class ObjectTable {
   std::map<KeySpaceId, Registry> registries_;
   Slots slots_;
   std::map<int32_t, Entry> entries_;  // by id
-  Recount recount_;                   // only of segments
+  Recount recount_{Object::kKind};
   Standstill standstill_;
 };
 

@@ -24,6 +24,14 @@ const Call* call_on_same_segment(const Recount::Held& held, const Call& other) {
 
 }  // namespace
 
+// A stop that the caller could have seen came before its call arrived, so one answer from each node is
+// enough.
+bool Recount::hold_call(const SemaphoreSet& set, Call& call, const StepContext& context) {
+  const auto* control = std::get_if<Control>(&call.request);
+  return control != nullptr && (control->command == GETNCNT || control->command == GETZCNT) &&
+         hold(call, {set.nodes_with_parked_calls(), set.header.space, call.arrived}, context);
+}
+
 bool Recount::hold_call(const Segment& segment, Call& call, const StepContext& context) {
   if (is_stat(call)) return hold_stat(segment, call, context);
   last_counted_.reset();  // the call may bring another node
@@ -132,7 +140,7 @@ bool Recount::ask(Round& round, const StepContext& context) {
 void Recount::put_question(const Sharer& sharer, Progress& progress, const StepContext& context) const {
   if (progress.asked != 0 || progress.wanted <= progress.counted) return;
   progress.asked = clock_;
-  context.tell(sharer.first, 0, AskRecount{sharer.second, clock_});
+  context.tell(sharer.first, 0, AskRecount{sharer.second, clock_, kind_});
 }
 
 // Of an older call on the same segment, one of whose rounds has been spoilt.

@@ -6,6 +6,7 @@
 #include <list>
 
 #include "sysv/objects/segment.h"
+#include "sysv/objects/semaphore_set.h"
 
 namespace keyspan::sysv {
 
@@ -18,8 +19,13 @@ namespace keyspan::sysv {
 // A call that a change has overtaken waits for another round, as often as that takes. It then bars later
 // attaches, unless a node is suspected. A fork is counted at once, but its answer is barred, which keeps its
 // process from making another.
+//
+// Nor is a thread held while its call is parked. So a count of a set's sleepers waits here too, until the
+// nodes with such calls have looked whether their threads have stopped.
 class Recount {
  public:
+  explicit Recount(Kind kind) : kind_(kind) {}
+
   struct HeldSurvey {
     Origin from;
     Survey survey;
@@ -32,7 +38,8 @@ class Recount {
   // Numbers arrivals.
   Ticket stamp() { return ++clock_; }
 
-  // These two are true if it must wait, and then take it.
+  // These are true if it must wait, and then take it.
+  bool hold_call(const SemaphoreSet& set, Call& call, const StepContext& context);
   bool hold_call(const Segment& segment, Call& call, const StepContext& context);
   bool hold_survey(const Origin& from, const Survey& survey, std::vector<Origin> sharers,
                    const StepContext& context);
@@ -96,6 +103,7 @@ class Recount {
   void put_question(const Sharer& sharer, Progress& progress, const StepContext& context) const;
   const Round* barrier_before(const Call& call, const StepContext& context) const;
 
+  Kind kind_;
   Ticket clock_ = 0;
   absl::btree_map<Sharer, Progress> progress_;
   std::list<Wait> waits_;

@@ -174,7 +174,7 @@ class Table final : public Machine {
   }
 
   void handle(const Origin& from, const Recounted& answer, const StepContext& context) {
-    segments_.hear(from, answer, context);
+    with_object_table(answer.kind, [&](auto& object_table) { object_table.hear(from, answer, context); });
   }
 
   void handle(const Origin& from, const Ping& ping, const StepContext& context) {
@@ -348,7 +348,7 @@ class Table final : public Machine {
     const uint64_t id = new_storage_id(lazy);
     const Credentials& creator = call.subject.credentials;
     return Segment({id, size_asked(call), context.step.map_version, creator.uid, creator.space},
-                   call.subject.pid, call.subject.machine);
+                   call.subject.pid, call.subject.machine, std::get<Get>(call.request).first_value);
   }
 
   void assign_jobs(const StepContext& context) {

@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "base/codec.h"
+#include "sysv/named_semaphore.h"
 #include "sysv/objects/permissions.h"
 #include "sysv/rules.h"
 #include "sysv/segment_maker.h"
@@ -60,6 +61,8 @@ void Segment::run(const Call& call, const StepContext& context) {
     context.tell(call.from, call.id, Done{0, {}, may_have_pages() ? std::optional(info()) : std::nullopt});
   } else if (std::holds_alternative<FindSharers>(call.request)) {
     context.reply(call, 0, encode(sharers()));
+  } else if (std::get<Control>(call.request).command == kGetFirstValue) {
+    context.reply(call, first_value_ ? int64_t{*first_value_} : -EINVAL);
   } else if (std::get<Control>(call.request).command == kIsMadeElsewhere) {
     context.reply(call, maker_ != subject.machine ? 1 : 0);
   } else {

@@ -14,8 +14,9 @@ class Segment {
   static constexpr Kind kKind = Kind::Segment;
 
   Segment() = default;
-  Segment(const SegmentInfo& info, int32_t creator, std::optional<Address> maker)
-      : status_{.info = info, .cpid = creator}, maker_(maker) {}
+  Segment(const SegmentInfo& info, int32_t creator, std::optional<Address> maker,
+          std::optional<uint32_t> first_value = {})
+      : status_{.info = info, .cpid = creator}, maker_(maker), first_value_(first_value) {}
   explicit Segment(const SegmentStatus& restored) : status_(restored) {}
 
   uint64_t size() const { return status_.info.size; }
@@ -59,7 +60,7 @@ class Segment {
 
   Header header;
 
-  KS_FIELDS(header, status_, maker_, mappings_, times_, changed_at_, forked_at_)
+  KS_FIELDS(header, status_, maker_, first_value_, mappings_, times_, changed_at_, forked_at_)
 
  private:
   void add(const Origin& origin, int64_t change);
@@ -68,6 +69,7 @@ class Segment {
 
   SegmentStatus status_;
   std::optional<Address> maker_;               // if its snapshot named no member, the first node to attach it
+  std::optional<uint32_t> first_value_;        // as in Get
   absl::btree_map<Origin, int64_t> mappings_;  // all positive
   AttachTimes times_;
   Ticket changed_at_ = 0;

@@ -14,11 +14,16 @@ namespace keyspan::sysv {
 // A call at its home.
 struct Call : Invoke {
   Origin from;
-  Ticket arrived = 0;  // these three only on a segment; see Recount
+  Ticket arrived = 0;  // for these three, see Recount
   Ticket entered = 0;  // its first `arrived`
   uint8_t recounts = 0;
+  bool may_be_parked = false;
 
-  KS_FIELDS(static_cast<Invoke&>(*this), from, arrived, entered, recounts)
+  void note_parking(Update::Verb verb) {
+    if (verb == Update::Verb::Park || verb == Update::Verb::Unpark)
+      may_be_parked = verb == Update::Verb::Park;
+  }
+  KS_FIELDS(static_cast<Invoke&>(*this), from, arrived, entered, recounts, may_be_parked)
 };
 
 using CallVisitor = absl::FunctionRef<void(const Call&)>;

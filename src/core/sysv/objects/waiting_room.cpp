@@ -44,6 +44,9 @@ void WaitingRoom::update(const Origin& from, const Update& update, const StepCon
     case Update::Verb::TimeOut:
       if (asked.sleep != 0 && asked.sleep == update.offer.number) time_out(ticket, context);
       return;
+    case Update::Verb::Park:
+    case Update::Verb::Unpark:
+      return asked.call.note_parking(update.verb);
     case Update::Verb::Resume:
     case Update::Verb::Stored:
       return;
@@ -107,6 +110,14 @@ std::vector<Ticket> WaitingRoom::tickets_of(const Origin& origin) const {
   for (auto at = tickets_.lower_bound({origin, 0}); at != tickets_.end() && at->first.first == origin; ++at)
     tickets.push_back(at->second);
   return tickets;
+}
+
+std::vector<Origin> WaitingRoom::nodes_with_parked_calls() const {
+  absl::btree_set<Origin> nodes;
+  for (const auto& [ticket, each] : sleepers_) {
+    if (each.call.may_be_parked) nodes.insert(each.call.from);
+  }
+  return {nodes.begin(), nodes.end()};
 }
 
 // The node's other sleepers would decline too, each after a new round of offers.

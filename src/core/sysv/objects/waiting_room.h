@@ -31,6 +31,7 @@ class WaitingRoom {
   // The object is being removed, and has no offer open that others must wait for.
   void dismiss_sleepers(const StepContext& context) const;
   bool has_sleepers() const { return !sleepers_.empty(); }
+  std::vector<Origin> nodes_with_parked_calls() const;
   void visit_calls(CallVisitor visit) const;
 
   KS_FIELDS(sleepers_, tickets_, leaving_, last_ticket_)

@@ -153,6 +153,7 @@ bool ShardSnapshots::update(const Origin& from, const Update& update, const Step
   }
   const auto call = find_held(from, update.call);
   if (call == held_.end()) return false;
+  call->note_parking(update.verb);
   if (update.verb == Update::Verb::Interrupt) {
     call->interrupted = update.error;
   } else if (update.verb == Update::Verb::Withdraw && may_create(call->request)) {

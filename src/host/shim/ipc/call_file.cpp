@@ -9,8 +9,10 @@
 #include <optional>
 
 #include "shim/ipc/seat.h"
+#include "shim/process/process.h"
 #include "shim/runtime/agent.h"
 #include "shim/runtime/process_lock.h"
+#include "shim/signals/signals_blocked.h"
 
 namespace keyspan::shim {
 namespace {
@@ -65,6 +67,13 @@ int fetch() {
   }
 }
 
+auto between_closes(auto step) {
+  if (!may_have_threads()) return step();
+  const SignalsBlocked blocked;
+  const DescriptorsBorrowed borrowed;
+  return step();
+}
+
 // Programs count on getting the lowest free number.
 int move_up(int descriptor) {
   rlimit limit{};
@@ -104,10 +113,14 @@ void forget_call_file(int descriptor, long error) {
   }
 }
 
-BorrowedCallFile::BorrowedCallFile() : descriptor_(fetch()) {}
+BorrowedCallFile::BorrowedCallFile() : descriptor_(between_closes(fetch)) {}
 
+// Another thread may have closed it, and opened a file of its own.
 BorrowedCallFile::~BorrowedCallFile() {
-  if (descriptor_ >= 0) raw(SYS_close, descriptor_);
+  between_closes([&] {
+    if (descriptor_ >= 0 && (!may_have_threads() || device_of(descriptor_).value_or(0) == its_device.load()))
+      raw(SYS_close, descriptor_);
+  });
 }
 
 }  // namespace keyspan::shim

@@ -29,7 +29,7 @@ class BorrowedCallFile {
 
  private:
   SignalsBlocked blocked_{SignalsBlocked::OnlyHandled()};
-  DescriptorsBorrowed borrowed_;
+  DescriptorsBorrowed borrowed_{DescriptorsBorrowed::Length::Long};
   int descriptor_;
 };
 

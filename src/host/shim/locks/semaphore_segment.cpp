@@ -27,21 +27,31 @@ namespace {
 
 constexpr mode_t kOwnerAccess = S_IRUSR | S_IWUSR;
 
+using Words = std::array<uint64_t, sizeof(sem_t) / sizeof(uint64_t)>;
+
 // The start of the segment. The semaphore exists once `name_hash` is set.
 struct Contents {
   uint64_t name_hash;
   uint64_t words[sizeof(sem_t) / sizeof(uint64_t)];  // the value is in the first, and the rest never changes
 };
 
-// Sets the hash and the value in one step, so that of racing creators one wins, and a killed one leaves
-// nothing half made.
-bool create(Contents& contents, uint64_t name_hash, const sem_t& initial) {
-  const auto wanted = std::bit_cast<std::array<uint64_t, sizeof(sem_t) / sizeof(uint64_t)>>(initial);
+// Sets the hash and the value in one step, which only the first to try takes.
+bool fill(Contents& contents, uint64_t name_hash, const sem_t& initial) {
+  const auto wanted = std::bit_cast<Words>(initial);
   for (size_t i = 1; i < wanted.size(); ++i) {
     if (wanted[i] != 0) std::atomic_ref(contents.words[i]) = wanted[i];
   }
   return __sync_bool_compare_and_swap(reinterpret_cast<__uint128_t*>(&contents), 0,
                                       __uint128_t{wanted[0]} << 64 | name_hash);
+}
+
+// The segment has its maker's owner and mode, so the semaphore must be that maker's too, however slow or dead
+// it is. True if it is this caller's after all, since a restore has forgotten the first value.
+bool fill_for_maker(long id, Contents& contents, uint64_t name_hash, const sem_t& initial) {
+  const long first_value = perform({SYS_shmctl, {id, sysv::kGetFirstValue}});
+  auto words = std::bit_cast<Words>(initial);
+  if (first_value >= 0) words[0] = first_value;
+  return fill(contents, name_hash, std::bit_cast<sem_t>(words)) && first_value < 0;
 }
 
 void set_mode(long id, mode_t mode) {
@@ -133,9 +143,10 @@ bool SemaphoreSegment::may_exist() const {
 SemaphoreSegment::Opened SemaphoreSegment::open(int flags, mode_t mode, const sem_t& initial) const {
   const bool creates = (flags & O_CREAT) != 0;
   const bool exclusive = creates && (flags & O_EXCL) != 0;
+  const uint64_t first_value = std::bit_cast<Words>(initial)[0] << sysv::kFirstValueShift;
   for (;;) {
     // Its creator may use a semaphore whatever the mode.
-    long id = creates ? get(size(), IPC_CREAT | IPC_EXCL | mode | kOwnerAccess) : -EEXIST;
+    long id = creates ? get(size() | first_value, IPC_CREAT | IPC_EXCL | mode | kOwnerAccess) : -EEXIST;
     const bool made_segment = id >= 0;
     if (id == -EEXIST) {
       id = find(size());
@@ -166,9 +177,11 @@ SemaphoreSegment::Opened SemaphoreSegment::open(int flags, mode_t mode, const se
 
     auto& contents = *reinterpret_cast<Contents*>(address);
     const std::atomic_ref name_hash(contents.name_hash);
-    const bool created = creates && (made_segment || name_hash == 0) && create(contents, hash_, initial);
+    if (made_segment) fill(contents, hash_, initial);
+    const bool created =
+        made_segment || (creates && name_hash == 0 && fill_for_maker(id, contents, hash_, initial));
     const uint64_t found = name_hash;
-    if (created || (found == hash_ && !exclusive)) return {id, reinterpret_cast<sem_t*>(contents.words)};
+    if (found == hash_ && (created || !exclusive)) return {id, reinterpret_cast<sem_t*>(contents.words)};
     unmap_segment(&contents);
     return {found == hash_ ? -EEXIST : creates ? refuse_taken_key(exclusive) : -ENOENT};
   }

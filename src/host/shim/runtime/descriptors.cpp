@@ -7,6 +7,7 @@
 
 #include "os/standard_error.h"
 #include "shim/process/process.h"
+#include "shim/runtime/bad_pointers.h"
 #include "shim/runtime/next.h"
 #include "shim/runtime/process_lock.h"
 #include "shim/runtime/wiped_on_fork.h"
@@ -18,11 +19,17 @@ struct Gate {
   static constexpr int kShut = -1;  // during a dup2
 
   std::atomic<int> borrowers;
-  std::atomic<bool> wanted;  // by a dup2 that waits
+  std::atomic<bool> wanted;  // by a call that waits
+  std::atomic<int> brief_borrowers;
+  std::atomic<unsigned> brief_loans;  // ever begun
+  std::atomic<int> range_closers;
 };
 
 namespace {
 
+KS_NEXT(close, int(int))
+KS_NEXT(close_range, int(unsigned, unsigned, int))
+KS_NEXT(closefrom, int(int))
 KS_NEXT(dup, int(int))
 KS_NEXT(dup2, int(int, int))
 KS_NEXT(dup3, int(int, int, int))
@@ -65,9 +72,35 @@ long choose(int source, int target, Duplicate duplicate) {
   return result;
 }
 
+template <class Close>
+int close_many(Close close) {
+  Gate* gate = gate_among_threads();
+  if (gate == nullptr) return close();
+  for (;; pause_briefly()) {
+    const SignalsBlocked blocked;
+    ++gate->range_closers;
+    const bool is_clear = gate->brief_borrowers == 0;
+    const int result = is_clear ? close() : 0;
+    gate->wanted = !is_clear;
+    --gate->range_closers;
+    if (is_clear) return result;
+  }
+}
+
+// A number that is open while the shim has none is the program's, and stays so until the program closes it.
+bool is_programs(Gate& gate, int descriptor) {
+  for (int pauses = 1;; pause_briefly(), ++pauses) {
+    const unsigned loans = gate.brief_loans;
+    const bool was_clear = gate.brief_borrowers == 0;
+    const long flags = raw(SYS_fcntl, descriptor, F_GETFD);
+    if (flags != FD_CLOEXEC || (was_clear && gate.brief_loans == loans)) return flags != -EBADF;
+    if (pauses % kCourtesy == 0) gate.wanted = true;
+  }
+}
+
 }  // namespace
 
-DescriptorsBorrowed::DescriptorsBorrowed() : gate_(gate_among_threads()) {
+DescriptorsBorrowed::DescriptorsBorrowed(Length length) : gate_(gate_among_threads()), length_(length) {
   if (gate_ == nullptr) return;
   for (int pauses = 0; gate_->wanted; pause_briefly()) {
     if (++pauses < kCourtesy) continue;
@@ -79,13 +112,19 @@ DescriptorsBorrowed::DescriptorsBorrowed() : gate_(gate_among_threads()) {
     if (count == Gate::kShut) {
       pause_briefly();
     } else if (gate_->borrowers.compare_exchange_weak(count, count + 1)) {
-      return;
+      break;
     }
   }
+  if (length == Length::Long) return;
+  ++gate_->brief_borrowers;
+  ++gate_->brief_loans;
+  while (gate_->range_closers != 0) pause_briefly();
 }
 
 DescriptorsBorrowed::~DescriptorsBorrowed() {
-  if (gate_ != nullptr) --gate_->borrowers;
+  if (gate_ == nullptr) return;
+  if (length_ == Length::Brief) --gate_->brief_borrowers;
+  --gate_->borrowers;
 }
 
 void judge_standard_error() { os::rule_out_standard_error(STDERR_FILENO, raw<int, int, long>); }
@@ -94,6 +133,20 @@ long duplicate(const programs::SystemCall& call) {
   const long* argument = call.arguments;
   return choose(static_cast<int>(argument[0]), static_cast<int>(argument[1]),
                 [&] { return marked(call.number, argument[0], argument[1], argument[2]); });
+}
+
+// A program's own filter may forbid the look.
+KS_REPLACE_FOR_LIBC(int, close, "2.2.5", int descriptor) {
+  Gate* gate = may_have_threads() && !may_have_own_filter() ? the_gate.get() : nullptr;
+  return next_close.get()(gate == nullptr || is_programs(*gate, descriptor) ? descriptor : -1);
+}
+
+KS_REPLACE(int, close_range, unsigned first, unsigned last, int flags) {
+  return close_many([&] { return next_close_range.get()(first, last, flags); });
+}
+
+KS_REPLACE(int, closefrom, int first) {
+  return close_many([&] { return next_closefrom.get()(first); });
 }
 
 // Old programs, csh among them, close descriptor 2 and then copy standard output there.

@@ -1,7 +1,7 @@
 #pragma once
 
 // The shim's descriptors are in the program's table, under numbers that the program takes to be free. So
-// dup2 waits until the shim has closed them, and the shim opens none during a dup2.
+// dup2 and the closing calls wait until the shim has closed them, and the shim opens none meanwhile.
 
 #include "abi/marshal.h"
 
@@ -10,12 +10,16 @@ namespace keyspan::shim {
 // Must outlive any descriptor that the shim opens for itself. No handler may run meanwhile.
 class DescriptorsBorrowed {
  public:
-  DescriptorsBorrowed();
+  // Handlers may run while a long loan lasts, and even jump out of it. So no closing call waits for one.
+  enum class Length { Brief, Long };
+
+  explicit DescriptorsBorrowed(Length length = Length::Brief);
   DescriptorsBorrowed(const DescriptorsBorrowed&) = delete;
   ~DescriptorsBorrowed();
 
  private:
   struct Gate* gate_;
+  Length length_;
 };
 
 // Call before starting a program, which must not take a file that is at descriptor 2 by chance for a chosen
