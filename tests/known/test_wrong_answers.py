@@ -9,6 +9,7 @@ from support import PERL, PIPES, read_line
 from test_ends import VICTIM
 from test_keys import Machines
 from test_known_issues import known
+from test_late_answers import checkpoint_under_timeout
 from test_named_semaphores import PER_MACHINE
 
 
@@ -55,6 +56,12 @@ def test_a_call_waits_on_a_minority_that_has_just_been_cut_off(tmp_path):
         world.machines.drill("cut", "3,4")
         world.victim.begin(f"msgsnd({queue})")
         assert not answers(world.victim, 3)
+
+
+@known("timeout-signals-twice", is_race=True)
+def test_the_two_signals_of_timeout_merge_in_a_spread_worker():
+    with LocalCluster(2) as cluster:
+        assert checkpoint_under_timeout(cluster, "--spread", "perl", "--nodes", "node1") == "saved"
 
 
 @known("maps-inode-not-id")

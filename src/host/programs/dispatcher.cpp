@@ -23,6 +23,12 @@ constexpr Duration kLongestReturning = 5ms;
 
 bool exists(const Thread& thread) { return tgkill(thread.process.host_pid, thread.host_tid, 0) == 0; }
 
+bool catches(const Process& neighbour, int32_t pid, int signal) {
+  const pid_t host_pid = find_host_thread(neighbour.host_pid, pid);
+  return host_pid != 0 && usually_halts(signal) &&
+         (proc::due_signals(host_pid).catchable >> (signal - 1) & 1) != 0;
+}
+
 bool may_announce(Op op) {
   return (op >= Op::Semctl && op <= Op::Msgsnd) || op == Op::Kill || op == Op::Sigqueue;
 }
@@ -216,6 +222,7 @@ void Dispatcher::start(Thread& thread, const Ioctl& ioctl, Time now) {
     case Op::Fetch:
       return give_overflow(thread, frame);
     case Op::Signalled:
+      if (frame.number != 0) return finish(thread, catches(thread.process, frame.id, frame.number) ? 1 : 0);
       return settle_signalled(frame.id, &thread, [done = finish_later(thread)] { done(0); });
     case Op::Kill:
     case Op::Sigqueue:

@@ -78,13 +78,20 @@ void flush_stand_ins(pid_t pid, int signal) {
     ask_to_kill(pid, signal, spread::kFlushStandIns);
 }
 
+bool is_caught(pid_t pid, int signal) {
+  return pid > 0 && signal != SIGKILL && signal != SIGSTOP && pid != raw(SYS_getpid) &&
+         tell_agent({.op = Op::Signalled, .id = pid, .number = signal}) == 1;
+}
+
 // On Linux a thread that has been sent a signal that ends or stops it is no waiter.
 long kill_here(pid_t pid, int signal) {
   if (signal == SIGKILL && pid > 0 && may_have_spread() && ask_to_kill(pid, signal, spread::kWorkerOnly) == 0)
     return 0;
+  // timeout(1) signals its child and then its group. A wait between the two would run the handler twice.
+  const bool may_halt = programs::usually_halts(signal) && !is_caught(pid, signal);
   const long result = marked(SYS_kill, pid, signal);
   if (result == 0) flush_stand_ins(pid, signal);
-  if (result == 0 && programs::usually_halts(signal)) tell_agent({.op = Op::Signalled, .id = pid});
+  if (result == 0 && may_halt) tell_agent({.op = Op::Signalled, .id = pid});
   return result;
 }
 
