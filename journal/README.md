@@ -796,3 +796,12 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A handler that ends its process leaves a loop's pages at risk](bugs/ended-loop-risks-pages.md)
 - [An exit did not wait for a private run that was on its way](bugs/exit-passes-private-run.md)
 - [A store to a hot page landed after a sibling's mprotect](bugs/hot-store-passes-mprotect.md)
+- [Forgetting the only listed machine left it out of service](bugs/forgotten-only-voter-stays-out.md)
+- [A minority answered calls for a whole lease](bugs/minority-answers-calls.md)
+- [A named semaphore got the owner of a creator that had lost](bugs/named-semaphore-wrong-owner.md)
+- [A program that started as its node joined met the old `msgmax`](bugs/new-node-has-old-limits.md)
+- [One signal gave EINTR to two threads](bugs/one-signal-fails-all.md)
+- [Calls that blocked during a failover woke in another order](bugs/sleepers-swap-at-move.md)
+- [`GETNCNT` counted a stopped thread](bugs/stopped-sleeper-is-counted.md)
+- [A brief stop after a thaw left a `semop` asleep](bugs/thaw-hides-brief-stop.md)
+- [`timeout` ran a handler twice](bugs/timeout-signals-twice.md)
