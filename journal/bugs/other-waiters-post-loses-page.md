@@ -16,7 +16,7 @@
 A second model tester found that waiters on a condition variable or a read-write lock store to other words, and more than once. A woken sleeper's first four stores near its word now run at the shard, and its loads there are never taken for the start of an update.
 
 A traced thread's stores cannot run at a shard. But a traced program's wakes are all passed on, and choose as Linux does. So the watch now leaves a traced sleeper alone for 250 ms after its word has changed, and 2 s longer if a wake has asked for it. By then the winner has put the word back.
-If no wake asks, the node goes back to waking at once in that segment.
+If no wake asks, the node goes back to waking at once in that segment. A sleeper is also woken once it has missed 16 briefer changes with no wake, or a busy lock would starve it (`test_a_static_sleeper_gets_a_lock_that_is_only_briefly_free_with_no_wake`).
 
 **Test.** `test_the_loser_of_a_post_takes_no_right_to_write` in `memory.rivals`, with four kinds of lock, dynamic and static.
 

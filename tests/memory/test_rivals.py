@@ -22,6 +22,7 @@ int main(int argc, char** argv) {
   pthread_mutexattr_init(&shared), pthread_mutexattr_setpshared(&shared, 1);
   if (*argv[3] == 'h') return is_mutex ? pthread_mutex_init(&lock->mutex, &shared) || pthread_mutex_lock(&lock->mutex) : sem_init(&lock->semaphore, 1, 0);
   if (*argv[3] == 'w') return is_mutex ? pthread_mutex_lock(&lock->mutex) : sem_wait(&lock->semaphore), pause();
+  while (*argv[3] == 'f' && (lock->word = 1, usleep(30000), __sync_bool_compare_and_swap(&lock->word, 1, 0))) usleep(30000);
   const int asleep = lock->word;
   if (*argv[3] == 'p') lock->word = 1;  // a post, or an unlock and a newcomer's lock, whose wake went elsewhere
   while (lock->word != asleep) usleep(1000);
@@ -118,6 +119,14 @@ def test_a_sleeper_that_no_wake_chose_takes_no_right_to_write(cluster, tmp_path,
             assert saved_after("look") == saved_after("pass")
         finally:
             waiter.terminate()
+
+
+def test_a_static_sleeper_gets_a_lock_that_is_only_briefly_free_with_no_wake(cluster, tmp_path):
+    program = [build(tmp_path, WAITER, "-static"), 1, "semaphore"]
+    cluster.run(0, [*program, "hold"])
+    waiter = cluster.start(1, [*program, "wait"])
+    eventually(lambda: "futex" in Path(f"/proc/{program_of(waiter)}/wchan").read_text())
+    cluster.run(0, ["timeout", 30, *program, "flicker"])
 
 
 @pytest.mark.parametrize(("linking", "kind", "roles"), [

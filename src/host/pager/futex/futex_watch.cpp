@@ -29,6 +29,7 @@ constexpr uint64_t kLockSize = 16;  // an unlock may first write the owner, whic
 constexpr uint64_t kLargestLock = sizeof(pthread_rwlock_t);
 constexpr int64_t kStoresToSleepAgain = 4;
 
+constexpr unsigned kMostMissed = 16;  // a busy lock never stays free for long
 constexpr Duration kTimeToAnnounce = 250ms;
 constexpr Duration kTimeToTake = 2s;  // for the sleeper that a wake chose
 
@@ -74,7 +75,8 @@ void FutexWatch::on_readable(pages::SegmentId segment, pages::PageIndex page) {
   const size_t woken = absl::erase_if(watched.words, [&](auto& entry) {
     const auto [offset, expected] = entry.first;
     if (word_at({segment, offset}) == expected) {
-      entry.second = {entry.second.search, entry.second.are_traced};
+      if (std::exchange(entry.second.due, kNever) != kNever) ++entry.second.missed;
+      entry.second.is_announced = false;
       return false;
     }
     if (awaits_wake({segment, page}, entry.second)) return false;
@@ -87,7 +89,8 @@ void FutexWatch::on_readable(pages::SegmentId segment, pages::PageIndex page) {
 }
 
 bool FutexWatch::awaits_wake(const PageKey& key, Sleepers& sleepers) {
-  if (!sleepers.are_traced || unannounced_.contains(key.first)) return false;
+  if (!sleepers.are_traced || sleepers.missed >= kMostMissed || unannounced_.contains(key.first))
+    return false;
   const Time now = wiring_.now();
   if (sleepers.due == kNever) {
     sleepers.due = now + kTimeToAnnounce;
@@ -328,7 +331,10 @@ void FutexWatch::note_sleeper(const Place& place, uint32_t expected, bool is_tra
   Sleepers& sleepers = page.words[{offset, expected}];
   const uint64_t last_found = std::exchange(sleepers.search, search_);
   sleepers.are_traced = is_traced || (sleepers.are_traced && last_found == search_);
-  sleepers.is_announced |= questions_.contains(place);
+  if (questions_.contains(place)) {
+    sleepers.is_announced = true;
+    sleepers.missed = 0;
+  }
   report_sleeper(place);
   // Even a page that has stayed here is compared: a waker can be killed while it offers other nodes a turn.
   const bool is_due = last_found == 0 || !wiring_.cache->right(segment, key.second) ||

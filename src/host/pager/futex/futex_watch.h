@@ -77,6 +77,7 @@ class FutexWatch {
     bool are_traced = false;
     Time due = kNever;          // when to stop waiting for a wake, since their word has changed
     bool is_announced = false;  // a wake has asked for them since then
+    unsigned missed = 0;        // changes that were undone, since a wake last asked
   };
 
   struct Page {
