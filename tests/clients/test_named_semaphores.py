@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from localcluster import BIN, LocalCluster, eventually, run_checked
+from weather import Weather
 
 HERE = Path(__file__).parent
 USER = BIN.parent / "tests/clients/posix-user"
@@ -241,14 +242,17 @@ def test_no_more_unlinks_succeed_than_creations(cluster, name):
     assert sum(removed) + answers(cluster, 1, f"unlink:{name}").count("0") == created
 
 
-def test_the_winner_of_a_race_to_create_owns_the_semaphore(cluster, name):
-    """Each racer's mode stands for its owner, since both come with the name."""
-    before, modes = segments(cluster), [0o600, 0o660, 0o666]
-    racers = [paused(cluster, node, ["umask:0"], [f"open:{name}-{i}:cx:0{mode:o}:1" for i in range(200)]) for node, mode in enumerate(modes)]
-    wins = [results.count("0") for results in resume(*racers)]
-    show = "shmctl($_, 2, $status) and print unpack('x20 S', $status) & 0777, ' ' for @ARGV"  # IPC_STAT
-    made = [int(mode) for mode in cluster.run(0, ["perl", "-e", show, *map(str, segments(cluster) - before)]).stdout.split()]
-    assert sum(wins) == 200 and wins == [made.count(mode) for mode in modes]
+def test_the_winner_of_a_race_to_create_owns_the_semaphore(name):
+    """The mode stands for the owner, since both come with the name."""
+    with LocalCluster(8) as cluster:
+        slow, quick = (paused(cluster, node, ["umask:0"], [f"open:{name}:cx:{mode}:1"]) for node, mode in [(7, "0666"), (1, "0600")])
+        with Weather(cluster, "--delay-ms", 100, source=cluster.ask_agent(0, "status")["nodes"][7]["address"].partition(":")[0]):
+            print(file=slow.stdin, flush=True)
+            (id,) = eventually(lambda: segments(cluster), pause=0)
+            results = {"600": resume(quick)[0], "666": slow.communicate(timeout=120)[0].split()[1:]}
+        show = f"shmctl({id}, 2, $status) and printf '%o', unpack('x20 S', $status) & 0777"  # IPC_STAT
+        assert results.pop(cluster.run(0, ["perl", "-e", show]).stdout) == ["0"]
+        assert list(results.values()) == [["EEXIST"]]
 
 
 def test_removing_all_segments_leaves_a_semaphore_alone(cluster, name):

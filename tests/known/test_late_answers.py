@@ -65,11 +65,11 @@ def test_a_brief_stop_just_after_a_thaw_interrupts_a_semop(tmp_path):
 
 def checkpoint_under_timeout(cluster, *options):
     """`timeout` keeps the only core from its first signal to its second, unless it waits in between."""
-    job = '$SIG{TERM} = sub { $SIG{TERM} = "DEFAULT"; sleep 1; print "saved"; exit }; kill ALRM, getppid; 1 while 1'
+    job = '$SIG{TERM} = sub { $SIG{TERM} = "DEFAULT"; select undef, undef, undef, 0.05; print "saved"; exit }; kill ALRM, getppid; 1 while 1'
     alone = ["taskset", "-c", min(os.sched_getaffinity(0)), "chrt", "--fifo", "--reset-on-fork", 1]
     return cluster.keyspan("run", "--node", 0, *options, "--", *alone, "timeout", 60, "perl", "-e", job, stdin=subprocess.DEVNULL, check=False).stdout
 
 
 def test_the_two_signals_of_timeout_merge():
     with LocalCluster(1) as cluster:
-        assert checkpoint_under_timeout(cluster) == "saved"
+        assert [checkpoint_under_timeout(cluster) for _ in range(40)] == ["saved"] * 40
