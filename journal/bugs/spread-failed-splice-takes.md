@@ -8,7 +8,7 @@
 
 **Test.** `test_a_splice_leaves_what_it_cannot_write` and the next two in `spread.pipes`.
 
-**Cost.** Two more round trips. A splice from the worker's own pipe to its log now goes this way too, so that [the runner cannot wait for itself](spread-pipe-comes-late.md), and so shares what is left.
+**Cost.** Two more round trips, and a file can keep some room beyond its end. A splice from the worker's own pipe to its log now goes this way too, so that [the runner cannot wait for itself](spread-pipe-comes-late.md), and so shares what is left.
 
 **What is left.** After a failure that `fallocate` does not foresee, the pipe's other readers miss the bytes, and so does everyone if the pipe is the worker's own. A pipe cannot take bytes back at its front, and no unprivileged call holds its lock across a round trip.
 We did not build the other order, which is to peek, write and then take: two readers of one pipe would both write the same record, with no failure at all.

@@ -2,18 +2,27 @@
 
 **Found by** model testers. Each case took plain use, and most ended with status 0. The tests are in `spread.pipes`, `spread.files` and `spread.placing`.
 
-| Cases, each with the prefix `spread-` | Cause | Fix |
-|---|---|---|
-| short-read, nested-takes-input, post-outruns-input, terminal-false-eof | Input was read ahead in pieces, and any error was its end. | Each read is held, and made on the real file. |
-| resumed-poll-hangs, splice-hangs | The runner guessed from /proc what a thread waited for. | The local pipe always shows the real one's readiness. A splice is served as a read and a write. |
-| big-pipe-loses-output, closed-pipe-takes-write, wait-before-read-hangs | A write was answered without its true result. | Each write is made on the real pipe. |
-| fifo-ends-early, fifo-reader-ignores-kill | A named pipe's end counted as final. | Such a worker stays. |
-| sharing-missed, appends-overwrite, nfs-loses-records | A file was opened again if no other holder was seen, or if it appended. | Regular files are forwarded. |
-| wrong-folder | A type and an inode named a shared file. | The mount's source must match too, and name a server. |
-| close-loses-error | FUSE_FLUSH always succeeded. | The stand-in closes a copy. |
-| threads-writing-killed | Pieces piled up. | One transfer goes at a time. |
-| daemon-keeps-stderr | The heir kept a copy for its messages. | Those messages are gone. |
-| refusal-deadlocks | The runner's child had the FUSE device open as it exited. | It closes it at once. |
+**The design.** Each call on a forwarded file is made whole on the real one, and gives its true result. A worker with a file for which that cannot be done stays on its node. That mended these:
+
+- [spread-short-read](spread-short-read.md)
+- [spread-nested-takes-input](spread-nested-takes-input.md)
+- [spread-post-outruns-input](spread-post-outruns-input.md)
+- [spread-terminal-false-eof](spread-terminal-false-eof.md)
+- [spread-resumed-poll-hangs](spread-resumed-poll-hangs.md)
+- [spread-splice-hangs](spread-splice-hangs.md)
+- [spread-big-pipe-loses-output](spread-big-pipe-loses-output.md)
+- [spread-closed-pipe-takes-write](spread-closed-pipe-takes-write.md)
+- [spread-wait-before-read-hangs](spread-wait-before-read-hangs.md)
+- [spread-fifo-ends-early](spread-fifo-ends-early.md)
+- [spread-fifo-reader-ignores-kill](spread-fifo-reader-ignores-kill.md)
+- [spread-sharing-missed](spread-sharing-missed.md)
+- [spread-appends-overwrite](spread-appends-overwrite.md)
+- [spread-nfs-loses-records](spread-nfs-loses-records.md)
+- [spread-wrong-folder](spread-wrong-folder.md)
+- [spread-close-loses-error](spread-close-loses-error.md)
+- [spread-threads-writing-killed](spread-threads-writing-killed.md)
+- [spread-daemon-keeps-stderr](spread-daemon-keeps-stderr.md)
+- [spread-refusal-deadlocks](spread-refusal-deadlocks.md)
 
 **Cost.** Each read, write and poll takes a round trip, also on a worker's own regular files. A worker stays if it has a file open for both reading and writing, since a forwarded file cannot be shared memory. A mapping of a read-only one does not follow later changes. The benchmarks were not run again.
 
@@ -26,7 +35,7 @@ And on Linux 6.8 a signal that races the answer to a held call restarts it, whic
 `xz -d >>out` lost its runs of zeros, since clearing `O_APPEND` did not reach the real file, and `FIONREAD` never fell; both calls are now forwarded.
 `cat * >all` filled the disk and `sort -m -o m - <m` destroyed its input, since `fstat` gave another identity; the shim now gives the real one.
 A worker's later `ulimit -f` had no effect; each write now carries its caller's limit, at the cost of a look in /proc.
-`io_submit` read the wrong bytes. It is now refused, which is loud, but not Linux's answer. `copy_file_range` is refused too, and its callers fall back.
+`io_submit` read the wrong bytes. It was refused, as `copy_file_range` was, until [both](spread-aio-wrong-bytes.md) were [served](spread-copy-range-refused.md).
 
 **Not taken.** FUSE passthrough would give true shared mappings, but needs Linux 6.9, and would mix two NFS clients' caches in one process.
 

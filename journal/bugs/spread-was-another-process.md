@@ -18,7 +18,4 @@
 
 **Not taken.** Counting every version 1 cgroup for devices as a limit would keep all of systemd's sessions on their node.
 
-**Open.**
-- A worker that stays is executed by its path again, for the sake of its name. A replacement between the stand-in's last look and that exec is still missed.
-- spread-clock-jumps was not tried. An offset needs a time namespace, which is also what marks a key space, and a program shares deadlines with its agent and tracer.
-- spread-balanced-undo-stays was not tried. Only the sets' homes know that all adjustments are 0. The worker stays, says so, and gets Linux's answers.
+**Mended later:** the rest of [spread-runs-replaced-program](spread-runs-replaced-program.md), [spread-clock-jumps](spread-clock-jumps.md) and [spread-balanced-undo-stays](spread-balanced-undo-stays.md).

@@ -1,0 +1,13 @@
+# A spread daemon kept its job's standard error open
+
+**Found by** a model tester. `tee` saw no end until the daemon ended.
+
+**Cause.** The heir kept a copy for its messages.
+
+**Fix.** Those messages are gone.
+
+**Test.** Only the tester's script is aimed at it.
+
+**Cost.** None.
+
+The fix is part of [a shared design](spread-imitated-its-files.md).
