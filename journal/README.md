@@ -805,3 +805,30 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [`GETNCNT` counted a stopped thread](bugs/stopped-sleeper-is-counted.md)
 - [A brief stop after a thaw left a `semop` asleep](bugs/thaw-hides-brief-stop.md)
 - [`timeout` ran a handler twice](bugs/timeout-signals-twice.md)
+- [Appends from two nodes overwrote each other](bugs/spread-appends-overwrite.md)
+- [A spread worker lost output after enlarging its pipe](bugs/spread-big-pipe-loses-output.md)
+- [A spread worker's `close` hid a full disk](bugs/spread-close-loses-error.md)
+- [A spread worker's write to a closed pipe succeeded](bugs/spread-closed-pipe-takes-write.md)
+- [A spread daemon kept its job's standard error open](bugs/spread-daemon-keeps-stderr.md)
+- [A spread worker that was called gone ran on](bugs/spread-dead-worker-runs-on.md)
+- [A spread worker got no signal at its parent's death](bugs/spread-death-signal-never-comes.md)
+- [The end of input overtook a signal](bugs/spread-eof-beats-signal.md)
+- [A spread worker's named pipe ended for good](bugs/spread-fifo-ends-early.md)
+- [A spread worker on a named pipe got no signals](bugs/spread-fifo-reader-ignores-kill.md)
+- [A worker that was killed as it started still ran](bugs/spread-killed-worker-starts.md)
+- [`killpg` missed members of a spread worker's group](bugs/spread-killpg-misses-group.md)
+- [What a spread worker left behind missed its group's signals](bugs/spread-leftovers-miss-signals.md)
+- [A worker's worker took input that it never read](bugs/spread-nested-takes-input.md)
+- [Two spread workers lost updates to an NFS file](bugs/spread-nfs-loses-records.md)
+- [A post reached a spread worker before earlier input](bugs/spread-post-outruns-input.md)
+- [A worker that could not start on the other node hung its job](bugs/spread-refusal-deadlocks.md)
+- [A spread worker's resumed `poll` never woke](bugs/spread-resumed-poll-hangs.md)
+- [A script's log overwrote its worker's result](bugs/spread-sharing-missed.md)
+- [A spread worker got a part of a record](bugs/spread-short-read.md)
+- [A signal by name hit a spread worker's children](bugs/spread-signal-hits-children.md)
+- [A spread worker's `splice` got no input](bugs/spread-splice-hangs.md)
+- [A spread worker got a false end of file from its terminal](bugs/spread-terminal-false-eof.md)
+- [A spread worker whose threads wrote at once was killed](bugs/spread-threads-writing-killed.md)
+- [A spread script's step outlived `timeout`](bugs/spread-timeout-leaves-child.md)
+- [A master that waited before it read hung](bugs/spread-wait-before-read-hangs.md)
+- [A worker was spread into another folder with the same path](bugs/spread-wrong-folder.md)
