@@ -8,8 +8,9 @@ Known since [exits were first held](../decisions/held-exits.md).
 
 **What failed.** Mapping the page so that `MCL_FUTURE` leaves it unread. Python has its word before its first line runs, so that helped too few programs.
 
-**Test.** `test_a_held_exit_holds_no_other_after_mlockall`. The expected failure now uses a thread that drops its robust list.
+**Test.** `test_a_held_exit_holds_no_other_after_mlockall`. The expected failures use a thread that drops its robust list, and one that ends just after `mlockall`.
 
 **Cost.** One BPF run at each thread's end.
 
 **Left.** An exit within those 50 ms still waits at the gate. [Some processes](../decisions/held-exits.md#what-is-left) have no word.
+The kernel keeps the namespace's accounting lock through the whole write, so no wait at the gate can let another exit by. A `CLONE_VM` child [now has a word](clone-vm-exit-unsaved.md).

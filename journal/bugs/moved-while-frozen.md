@@ -18,3 +18,14 @@ The first and the last of these ways were built, and only the last was kept. The
 
 On Linux 7.3, as root, libbpf found `cgroup_leave_frozen` in the kernel's BTF. Loading a two-instruction fentry program for it gave EPERM again, with an empty verifier log. We did not find out why.
 So the hook remains unbuilt, since it could not be tested. This does not show that no fix exists: on a kernel that accepts fentry programs, that one should send SIGKILL to a thread that thaws while its node is frozen.
+
+## Verdict: tried and failed
+
+The hook was not tried a third time. Two ways that need none were weighed, and not built:
+
+| Way | Why not |
+|---|---|
+| take the segments' pages out of the programs' tables at the freeze | it needs the agent, whose stall is the usual cause of a freeze. The warden has a tenth of a lease, and may wait for no lock of a program's. The program would still act under a lock that has passed on |
+| a hardware breakpoint, with SIGKILL as its signal, where each frozen thread will resume | a signal that comes during the freeze makes it resume in a handler, whose address cannot be read from outside. A debugger may have the registers |
+
+Only killing in place of freezing is exact, and a 3 s loss of the council would then end every job.

@@ -11,4 +11,5 @@ Go's and musl's first threads have no robust list, so the shim registers an empt
 
 **Cost.** A later thread's first `fork` or spawn asks the agent for a slot. Every `clone` and `vfork` of a static program goes by way of the tracer.
 
-**Left.** One thread can give another a word only if that has a robust list like glibc's, and it is empty. So a first thread that has made no call still shows Z early if it holds a robust mutex, or has used one of musl's. A program with its own seccomp filter has no words at all, and a dynamic one's `vfork` gives none.
+**Left.** One thread can give another a word only if that has a robust list like glibc's, and it is empty. So a first thread that has made no call still shows Z early if it holds a robust mutex, or has used one of musl's. A program with its own seccomp filter has no words at all. On Linux 6.12, a thread [with SIGKILL pending](killed-dump-is-not-held.md) passes its word.
+The gate cannot help, since only a process's last thread comes to it. In the source of 6.12 we found no other wait in a thread's exit that can be arranged from outside it.

@@ -39,4 +39,8 @@ The only writer is in the same table, at a higher number than those readers and 
 The test's two orders of killing all four failed in 6 runs of 6 without it, and passed in 12 of 12 with it, on Linux 7.3.
 
 **Cost and limits.** Each process with a segment takes one more descriptor and about six system calls. The order of release is the kernel's habit and no promise, so the test guards it.
-A child is covered once the agent has identified it, which for libc's `fork` is before it returns. Processes get no reader once an eighth of the agent's descriptors are in use, so that it can serve about as many as before.
+A child is covered once the agent has identified it, which for libc's `fork` is before it returns.
+
+**Crowded nodes.** At first, processes got no reader once an eighth of the agent's descriptors were in use. Now all do (`test_no_program_reads_zeros_though_the_agent_has_few_descriptors`), so a given limit serves somewhat fewer.
+
+**Left: `bare-child-reads-zeros`.** The kernel's notice of a fork names no child. One that the shim did not see made, or that is in a pid namespace of its own, has no reader until the agent identifies it. The holders above would cover it, and failed for the reasons given.

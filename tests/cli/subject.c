@@ -59,6 +59,14 @@ static int spin_on_segment(const char* file) {
   return spin(file, page);
 }
 
+int bare_clone(int (*body)(void*), void* stack, int flags, void* argument) __asm__("__clone");
+
+static int report_page(void* page) {
+  getchar();
+  say(*(volatile char*)page != 0 ? "read the data" : "read a zero");
+  return 0;
+}
+
 // The segment with key 1 has one page. "fill" makes it nonzero; "read" prints it when standard input says so.
 static int segment(const char* action) {
   volatile char* page = shmat(shmget(1, 4096, IPC_CREAT | 0666), NULL, 0);
@@ -66,10 +74,11 @@ static int segment(const char* action) {
     *page = 1;
     return 0;
   }
+  static _Alignas(16) char stack[1 << 16];
+  const int has_child = strcmp(action, "read-in-bare-child") == 0;
+  if (has_child) bare_clone(report_page, stack + sizeof stack, SIGCHLD, (void*)page);
   say("ready");
-  getchar();
-  say(*page != 0 ? "read the data" : "read a zero");
-  return 0;
+  return has_child ? wait(NULL) < 0 : report_page((void*)page);
 }
 
 static void on_continue(int signal) { _exit(signal); }

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import resource
 import signal
 import subprocess
 import sys
@@ -143,10 +144,26 @@ def chosen(victims, holders):
     ],
 )
 def test_programs_that_wait_for_a_page_die_without_reading_zeros(cluster, victims):
+    assert_no_zeros(cluster, victims)
+
+
+def test_no_program_reads_zeros_though_the_agent_has_few_descriptors(cluster):
+    agent = cluster.status()["local"][3]["agent_pid"]
+    resource.prlimit(agent, resource.RLIMIT_NOFILE, (400, 400))
+    assert_no_zeros(cluster, "agent warden init anchor")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: bare-child-reads-zeros")
+def test_no_child_of_a_bare_fork_reads_zeros(cluster):
+    assert_no_zeros(cluster, "agent warden init anchor", "read-in-bare-child")
+
+
+def assert_no_zeros(cluster, victims, action="read"):
     cluster.run(0, [SUBJECT, "segment", "fill"])
-    readers = [cluster.start(3, [SUBJECT, "segment", "read"], **PIPES) for _ in range(16)]
+    readers = [cluster.start(3, [SUBJECT, "segment", action], **PIPES) for _ in range(16)]
     assert all(read_line(reader.stdout) == "ready" for reader in readers)
     programs = [program_of(reader) for reader in readers]
+    programs += [int(child) for pid in programs for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]
     holders = holders_of_pages(cluster.status()["local"][3])
     doomed = [os.pidfd_open(pid) for pid in chosen(victims, holders)]
     # Init shares a busy core with the readers, and comes last there.
@@ -169,3 +186,22 @@ def test_programs_that_wait_for_a_page_die_without_reading_zeros(cluster, victim
     eventually(lambda: all(map(runs_no_further, programs)))
     cluster.drill("crash", 3)
     assert [reader.communicate(timeout=PATIENCE)[0] for reader in readers] == [""] * len(readers)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: suspended-machine-reads-stale")
+def test_a_program_that_resumes_before_its_machines_timers_reads_nothing_stale(cluster):
+    """The node's agent and guards stand still through its expulsion, as in a suspended virtual machine."""
+    script = "$| = 1; $id = shmget 1, 4096, 0; $at = syscall 30, $id + 0, 0, 0; print unpack('P3', pack 'Q', $at), qq(\\n) while <>"
+    write = lambda text: cluster.run(0, ["perl", "-e", f"shmwrite shmget(1, 4096, 01600), '{text}', 0, 3"])  # noqa: E731
+    write("old")
+    node, reader = cluster.status()["local"][3], cluster.start(3, ["perl", "-e", script], **PIPES)
+    os.write(reader.stdin.fileno(), b"\n")
+    read_line(reader.stdout)
+    with held_by_a_debugger(node["init_pid"]):
+        os.kill(node["warden_pid"], signal.SIGSTOP)
+        cluster.drill("pause", 3)
+        write("new")
+        os.write(reader.stdin.fileno(), b"\n")
+        seen = read_line(reader.stdout)
+    cluster.drill("crash", 3)
+    assert seen != "old"

@@ -87,6 +87,8 @@ client(plugin-host plugin_host.c STATIC)
 client(meddler meddler.c)
 client(meddler-static meddler.c STATIC)
 client(sharer sharer.c)
+client(lodger lodger.c)
+client(lodger-static lodger.c STATIC)
 client(relay relay.c)
 
 client(other-libc other_libc.c STATIC)

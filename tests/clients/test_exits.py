@@ -12,14 +12,14 @@ from pathlib import Path
 
 import pytest
 from localcluster import BIN, LocalCluster, eventually, run_checked
-from support import program_of
+from support import PIPES, comes_true, program_of, read_line
 from test_ends import HOLD, VICTIM, WHY_IT_WAITS, Puppet, World, world  # noqa: F401 (a fixture)
 
 CLIENTS = BIN.parent / "tests/clients"
 SET = "libc.semget({key}, 1, 0o1600)"
 PAGES = 200
-CLONE_VM, CLONE_VFORK, CLONE_NEWPID = 0x100, 0x4000, 0x20000000
-SYS_SET_ROBUST_LIST = 273
+CLONE_VM, CLONE_NEWPID = 0x100, 0x20000000
+SYS_MLOCKALL, SYS_SET_ROBUST_LIST = 151, 273
 HABITS = {
     "closes descriptors": "os.closerange(link.fileno() + 2, 1 << 20)",
     "has threads": "[in_thread(lambda: (semctl(0, GETVAL), time.sleep(600))) for _ in range(4)]",
@@ -158,11 +158,26 @@ def test_no_thread_shows_its_processs_end_during_a_cut(world, compiler, callers,
     assert (runner.wait(60), world.observer(f"semctl({id}, GETVAL)")) == (-signal.SIGKILL, 0)
 
 
-def test_a_held_exit_holds_no_other_after_mlockall(world):
-    assert world.victim(f"semop({world.set(1)}, {HOLD}), libc.mlockall(3)") == (0, 0)
-    smaps = Path(f"/proc/{world.victim.host_pid}/smaps")
-    eventually(lambda: smaps.read_text().split("keyspan-exit")[1].split("Rss:")[1].split()[0] == "0")
+def has_unread_word(pid):
+    return Path(f"/proc/{pid}/smaps").read_text().split("keyspan-exit")[1].split("Rss:")[1].split()[0] == "0"
+
+
+@pytest.mark.parametrize("when", ["before its first call", "later"])
+def test_a_held_exit_holds_no_other_after_mlockall(world, when):
+    id, victim = world.set(1), world.victim
+    if when == "later":
+        assert victim(f"semop({id}, {HOLD}), libc.mlockall(3)") == (0, 0)
+    else:
+        script = f"syswrite STDOUT, (syscall({SYS_MLOCKALL}, 3) || !semop({id}, pack 's3', 0, -1, 0x1000) + 0) . chr 10; sleep"
+        assert victim(f"os.dup2(link.fileno(), 1), os.execvp('perl', ['perl', '-e', {script!r}])") == 0
+    eventually(lambda: has_unread_word(victim.host_pid))
     assert_holds_no_other(world, 10)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: bare-exit-holds-others")
+def test_a_held_exit_holds_no_other_just_after_mlockall(world):
+    assert world.victim(f"semop({world.set(1)}, {HOLD})") == 0
+    assert_holds_no_other(world, 1, f"libc.mlockall(3), {ENDS['kill']}")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: bare-exit-holds-others")
@@ -171,10 +186,10 @@ def test_a_held_exit_holds_no_other_after_its_robust_list_is_dropped(world):
     assert_holds_no_other(world, 1)
 
 
-def assert_holds_no_other(world, patience):
+def assert_holds_no_other(world, patience, last_line=None):
     neighbour = world.spawn(VICTIM)
     world.machines.drill("cut", VICTIM)
-    world.victim.kill_unseen()
+    world.victim.begin(last_line) if last_line else world.victim.kill_unseen()
     eventually(lambda: WHY_IT_WAITS in world.victim.errors.read_text())
     neighbour.signal(signal.SIGKILL)
     assert neighbour.is_seen_to_end(patience)
@@ -405,16 +420,28 @@ def test_a_child_from_before_an_attach_does_not_wait_for_its_parents_save(world)
     assert (world.victim.result(), has_ended) == (signal.SIGKILL, True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: sharer-ends-early")
-def test_vfork_does_not_return_before_a_save(world):
+@pytest.mark.parametrize("how", ["vfork", "clone", "sibling", "settid"])
+@pytest.mark.parametrize("program", ["lodger", "lodger-static"])
+def test_no_route_shows_a_sharers_end_before_a_save(world, program, how):
     pinner = Pinner(world)
-    stack = "ctypes.c_long(ctypes.addressof(ballast[0]) + 65536)"
-    world.victim("ballast.append(ctypes.create_string_buffer(65536))")
-    with pinner.pipe.open("rb", buffering=0) as pipe:
-        world.victim.begin(f"libc.clone(libc.abs, {stack}, {CLONE_VM | CLONE_VFORK | signal.SIGCHLD}, None)")
-        is_early = world.victim.is_seen_to_end(30)
-        pipe.read(1)
-    assert not is_early
+    with world.machines.start(VICTIM, [CLIENTS / program, pinner.segment, how], **PIPES) as runner:
+        with pinner.pipe.open("rb", buffering=0) as pipe:
+            has_attached = read_line(runner.stdout) == "attached"
+            os.write(runner.stdin.fileno(), b"x")
+            is_early = bool(select.select([runner.stdout], [], [], 0.4)[0])
+            pipe.read(1)
+        assert (has_attached, read_line(runner.stdout), is_early) == (True, "ended", False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: sharer-ends-early")
+def test_a_first_thread_without_a_robust_list_shows_no_end_during_a_cut(world):
+    id, victim = world.set(1), world.victim
+    victim(f"in_thread(lambda: (semop({id}, {HOLD}), time.sleep(600)))")
+    eventually(lambda: world.observer(f"semctl({id}, GETVAL)") == 0)
+    assert victim(f"libc.syscall({SYS_SET_ROBUST_LIST}, None, 24)") == 0
+    world.machines.drill("cut", VICTIM)
+    victim.kill_unseen()
+    assert not comes_true(lambda: ") Z " in Path(f"/proc/{victim.host_pid}/stat").read_text(), 20)
 
 
 @pytest.mark.parametrize("saves", ["strict", "lazy"])

@@ -230,8 +230,10 @@ ExitHold Lives::then(std::function<void()> done) const {
 
 void Lives::after_saves(const Process& process, bool releases, std::function<void()> done) {
   const ExitHold saving = then(std::move(done));
-  for (ProcessObserver* observer : observers_)
+  for (ProcessObserver* observer : observers_) {
     observer->on_leaving(process.id, process.space, releases, saving);
+    observer->on_lodger_leaving(process.id, process.host_pid, saving);
+  }
   if (process.is_exiting) save_forebears(process.id, process.host_pid, saving);
 }
 

@@ -58,6 +58,9 @@ class ProcessObserver {
   // `leaver` is 0 if it has never been identified.
   virtual void on_sharer_leaving(ProcessId /*leaver*/, ProcessId /*forebear*/, const ExitHold& /*saving*/) {}
 
+  // The same for any that is identified. If it still has its memory, that may be another's.
+  virtual void on_lodger_leaving(ProcessId, pid_t /*host_pid*/, const ExitHold& /*saving*/) {}
+
   // All its threads that still have its memory are held, and will not use it again.
   virtual void on_departure(ProcessId, size_t /*threads*/) {}
   virtual void on_exit(ProcessId process) = 0;

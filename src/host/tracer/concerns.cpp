@@ -48,10 +48,12 @@ bool lacks_exit_word(pid_t thread, uint64_t flags, const Space* space) {
 
 Concern concern_of_clone(pid_t thread, uint64_t flags, const Space* space) {
   const bool shares_undo = (flags & (CLONE_SYSVSEM | CLONE_THREAD)) == CLONE_SYSVSEM;
-  const bool copies = (flags & CLONE_VM) == 0;
-  const bool uses_segments = (copies || shim::announces_exit(flags)) && may_have_segments(thread, space);
-  return {.before = shares_undo || (uses_segments && !copies) || lacks_exit_word(thread, flags, space),
-          .after = shares_undo || (uses_segments && copies)};
+  const bool is_process = (flags & CLONE_THREAD) == 0;
+  const bool announces = shim::announces_exit(flags);
+  const bool uses_segments = (is_process || announces) && may_have_segments(thread, space);
+  return {.before = shares_undo || (uses_segments && announces) || lacks_exit_word(thread, flags, space),
+          .after = shares_undo || (uses_segments && is_process),
+          .lodges_child = uses_segments && shim::makes_lodger(flags)};
 }
 
 // A thread's robust list gives the layout of its libc's mutexes. glibc registers one whether or not it has a

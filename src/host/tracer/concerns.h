@@ -23,8 +23,9 @@ bool lends_memory(const programs::SystemCall& call);
 
 struct Concern {
   bool before = false;
-  bool after = false;       // if has_news() says so
-  bool futex_wait = false;  // the tracer makes it, after any visit; see FutexWait
+  bool after = false;         // if has_news() says so
+  bool futex_wait = false;    // the tracer makes it, after any visit; see FutexWait
+  bool lodges_child = false;  // which is visited too, on another stack of this memory
 
   bool any() const { return before || after || futex_wait; }
 };

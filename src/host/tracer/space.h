@@ -60,6 +60,7 @@ class Space {
 
   // Stacks are named by their tops. 0 if none is free.
   uint64_t take_stack();
+  bool has_free_stack() const { return !free_stacks_.empty(); }
   void give_back(uint64_t stack) { free_stacks_.push_back(stack); }
 
   // Whether it has mapped code since doubt_key last looked.

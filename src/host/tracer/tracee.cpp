@@ -135,10 +135,10 @@ Tracee::Legacy Tracee::legacy(bool by_vfork) const {
 
 void Tracee::inherit(const Legacy& parent) {
   is_spawned_ = parent.by_vfork;
-  if (!parent.fork || space_ == parent.space) return;
-  newborn_ = true;
-  call_ = *parent.fork;
+  if (!parent.fork || (space_ == parent.space && parent.by_vfork)) return;
   stack_ = space_->take_stack();
+  newborn_ = stack_ != 0;
+  if (newborn_) call_ = *parent.fork;
 }
 
 std::optional<long> Tracee::on_notification(const SystemCall& call, uint64_t address) {
@@ -177,7 +177,7 @@ void Tracee::on_refused_call() {
   if (static_cast<int64_t>(held.rax) != os::kRestartAlways) return;
   const Concern concern = examine(held);
   if (stack_ == 0) stack_ = space_->take_stack();
-  awaits_entry_ = !concern.before || space_->next_step(stack_ == 0);
+  awaits_entry_ = !concern.before || space_->next_step(needs_stack(concern));
   if (awaits_entry_) return;
   call_ = call_in(held);
   serve(concern);
@@ -187,6 +187,10 @@ Concern Tracee::examine(const user_regs_struct& at_entry) const {
   const SystemCall call = call_in(at_entry);
   if (space_->is_in_shim(at_entry.rip)) return {};
   return concern_of(thread_, call, space_.get());
+}
+
+bool Tracee::needs_stack(Concern concern) const {
+  return stack_ == 0 || (concern.lodges_child && !space_->has_free_stack());
 }
 
 void Tracee::serve(Concern concern) {
@@ -231,7 +235,7 @@ void Tracee::on_entry() {
   }
   if (concern.before || concern.after) {
     if (stack_ == 0) stack_ = space_->take_stack();
-    if (std::optional<SystemCall> step = space_->next_step(stack_ == 0)) {
+    if (std::optional<SystemCall> step = space_->next_step(needs_stack(concern))) {
       if (step->number == SYS_mprotect) step->arguments[5] = warden::mark_of(at_entry.rip);
       before_step_ = at_entry;
       return set(with_call(at_entry, *step));

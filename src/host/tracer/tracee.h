@@ -110,6 +110,7 @@ class Tracee {
   void on_tried_call();
   void on_entry();
   Concern examine(const user_regs_struct& at_entry) const;
+  bool needs_stack(Concern concern) const;
   void serve(Concern concern);
   void on_exit(long result);
   void begin_futex_wait(const user_regs_struct& at_entry, bool is_new);

@@ -7,8 +7,6 @@
 #include <array>
 #include <csignal>
 
-#include "os/descriptors.h"
-
 namespace keyspan::pager {
 
 KillSwitch::KillSwitch() {
@@ -22,7 +20,7 @@ os::Fd KillSwitch::arm(pid_t host_pid, int userfault) {
   constexpr int kFlags = O_RDONLY | O_NONBLOCK | O_CLOEXEC;
   os::Fd reader(open(fmt::format("/proc/self/fd/{}", writer_.get()).c_str(), kFlags));
   const int highest = std::max(reader.get(), userfault);
-  if (!reader || std::cmp_greater(highest, os::descriptor_limit() / 8)) return {};
+  if (!reader) return {};
   if (writer_.get() < highest) {
     os::Fd higher(fcntl(writer_.get(), F_DUPFD_CLOEXEC, highest));
     if (!higher) return {};

@@ -16,7 +16,7 @@ class KillSwitch {
  public:
   KillSwitch();
 
-  // For as long as the result is open. It is empty if the agent has no descriptors to spare.
+  // For as long as the result is open. It is empty if the agent has no descriptor left.
   os::Fd arm(pid_t host_pid, int userfault);
 
  private:

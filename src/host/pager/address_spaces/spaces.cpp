@@ -482,7 +482,18 @@ void Spaces::on_sharer_leaving(programs::ProcessId leaver, programs::ProcessId f
                                const programs::ExitHold& saving) {
   const auto bound = by_process_.find(forebear);
   if (by_process_.contains(leaver) || bound == by_process_.end()) return;
-  const Entry& entry = entries_.at(bound->second);
+  save_for_sharer(entries_.at(bound->second), saving);
+}
+
+void Spaces::on_lodger_leaving(programs::ProcessId leaver, pid_t host_pid, const programs::ExitHold& saving) {
+  if (entries_.empty() || by_process_.contains(leaver)) return;
+  const uint64_t memory = ProcessMappings(host_pid).memory();
+  for (const auto& [id, entry] : entries_) {
+    if (entry.space->memory() == memory && entry.space->alive()) save_for_sharer(entry, saving);
+  }
+}
+
+void Spaces::save_for_sharer(const Entry& entry, const programs::ExitHold& saving) {
   if (entry.space->layout().size() == 0) return;
   wiring_.cache->disown(entry.owner.pid);
   exiting_[entry.key_space].push_back(saving);

@@ -93,6 +93,8 @@ class Spaces final : public programs::ProcessObserver {
                   const programs::ExitHold& saving) override;
   void on_sharer_leaving(programs::ProcessId leaver, programs::ProcessId forebear,
                          const programs::ExitHold& saving) override;
+  void on_lodger_leaving(programs::ProcessId leaver, pid_t host_pid,
+                         const programs::ExitHold& saving) override;
   void on_departure(programs::ProcessId process, size_t threads) override;
   void on_exit(programs::ProcessId process) override;
   void on_notice() override;
@@ -167,6 +169,7 @@ class Spaces final : public programs::ProcessObserver {
   void look_at_unwatched();
   void leave(programs::ProcessId process, Ending how);
   void detach_all(Entry& entry, Ending how);
+  void save_for_sharer(const Entry& entry, const programs::ExitHold& saving);
   void save_for_exits();
 
   Wiring& wiring_;

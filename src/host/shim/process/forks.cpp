@@ -7,6 +7,8 @@
 #include <unistd.h>
 
 #include <cstdarg>
+#include <new>
+#include <utility>
 
 #include "abi/undo_marks.h"
 #include "shim/ipc/seat.h"
@@ -63,11 +65,31 @@ struct Start {
   void* argument;
 };
 
+// /proc is the node's. In a pid namespace of its own, a process would take the others' seats for dead
+// threads'.
+bool has_nodes_pids() {
+  char name[16];
+  const long size = marked(SYS_readlink, "/proc/self", name, sizeof(name));
+  return size > 0 && pid_named({name, static_cast<size_t>(size)}) == raw(SYS_getpid);
+}
+
 // The child finds `start` in its copy of the parent's stack.
 int start_child(void* start) {
   note_fork(0);
   return static_cast<Start*>(start)->body(static_cast<Start*>(start)->argument);
 }
+
+// The child finds `start` on its own stack.
+int start_sharer(void* start) {
+  note_sharing(0, 0);
+  return static_cast<Start*>(start)->body(static_cast<Start*>(start)->argument);
+}
+
+[[gnu::used]] void before_vfork() asm("keyspan_before_vfork");
+void before_vfork() { prepare_for_child(); }
+
+[[gnu::used]] pid_t after_vfork(long result) asm("keyspan_after_vfork");
+pid_t after_vfork(long result) { return to_libc(note_sharing(CLONE_VFORK, result)); }
 
 // An exiting thread does not wait for a page, so the word would keep its value and the joiner would sleep on.
 bool allows_exit_word(uintptr_t word) {
@@ -88,6 +110,16 @@ bool allows_clone(const programs::SystemCall& call) {
 
 long note_fork(long result) {
   if (result >= 0) ring(result > 0 ? pager::Bell::Forked : pager::Bell::Settle);
+  return result;
+}
+
+long note_sharing(uint64_t flags, long result) {
+  if ((flags & CLONE_VFORK) != 0) {
+    if (result > 0) ring(pager::Bell::Release);
+    if (result > 0 && may_have_threads()) ring(pager::Bell::Release);  // that answer may have been another's
+  } else if (result == 0 && is_guarded() && !may_have_own_filter() && has_nodes_pids()) {
+    get_exit_word();
+  }
   return result;
 }
 
@@ -119,6 +151,21 @@ KS_EXPORT pid_t _Fork() noexcept {
   return note_fork(result);
 }
 
+// The child may overwrite the return address, so a register keeps that.
+KS_EXPORT [[gnu::naked]] pid_t vfork() noexcept {
+  asm(R"(
+    push %rax
+    call keyspan_before_vfork
+    pop %rax
+    pop %rdi
+    mov $58, %eax
+    syscall
+    push %rdi
+    mov %rax, %rdi
+    jmp keyspan_after_vfork
+  )");
+}
+
 KS_REPLACE_FOR_LIBC(int, clone, "2.2.5", Body* body, void* stack, int flags, void* argument, ...) {
   va_list rest;
   va_start(rest, argument);
@@ -128,8 +175,13 @@ KS_REPLACE_FOR_LIBC(int, clone, "2.2.5", Body* body, void* stack, int flags, voi
   va_end(rest);
   if (announces_exit(flags) && !allows_exit_word(reinterpret_cast<uintptr_t>(child_tid)))
     return to_libc(-EINVAL);
+  if (makes_lodger(flags) && body != nullptr && stack != nullptr && is_guarded()) {
+    stack = argument =
+        new (static_cast<Start*>(stack) - 1) Start{std::exchange(body, start_sharer), argument};
+  }
   if ((flags & CLONE_VM) != 0 || body == nullptr)
-    return next_clone.get()(body, stack, flags, argument, parent_tid, storage, child_tid);
+    return note_sharing(flags,
+                        next_clone.get()(body, stack, flags, argument, parent_tid, storage, child_tid));
   Start start{body, argument};
   return note_fork(next_clone.get()(start_child, stack, flags, &start, parent_tid, storage, child_tid));
 }

@@ -251,6 +251,7 @@ void announce_exec(bool starting) {
 }
 
 uint64_t clone_flags(const programs::SystemCall& call) {
+  if (call.number == SYS_vfork) return CLONE_VM | CLONE_VFORK;
   uint64_t flags = call.number == SYS_clone ? call.arguments[0] : 0;
   if (call.number == SYS_clone3) OwnMemory().read(call.arguments[0], &flags, sizeof(flags));
   return flags;

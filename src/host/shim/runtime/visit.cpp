@@ -139,11 +139,12 @@ void after(const SystemCall& call, long result) {
     case SYS_set_robust_list:
       return start_forked_child();
     case SYS_fork:
+    case SYS_vfork:
     case SYS_clone:
     case SYS_clone3: {
       const uint64_t flags = clone_flags(call);
       if (result > 0) announce_clone(flags);
-      if ((flags & CLONE_VM) == 0) note_fork(result);
+      (flags & CLONE_VM) == 0 ? note_fork(result) : note_sharing(flags, result);
       return;
     }
     default:
