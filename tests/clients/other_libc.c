@@ -40,6 +40,10 @@ int main(int argc, char** argv) {
     if (strcmp(argv[i], "attach") == 0 && attach() != 0) return 1;
     if (strcmp(argv[i], "list") == 0 && register_own_list() != 0) return 1;
     if (strcmp(argv[i], "thread") == 0 && run_thread() != 0) return 1;
+#ifdef OWN_SETROBUST
+    pthread_mutexattr_t attributes = {};
+    if (strcmp(argv[i], "robust") == 0 && set_robust(&attributes, PTHREAD_MUTEX_ROBUST) != 0) return 1;
+#endif
   }
   return 0;
 }

@@ -8,6 +8,7 @@
 #include "abi/entry_protocol.h"
 #include "admin/client.h"
 #include "agent/peer_messages.h"
+#include "agent/process_list.h"
 #include "agent/spread/spreader.h"
 #include "os/foreign.h"
 
@@ -229,6 +230,7 @@ void Agent::serve(PidRange pids) {
   spreader_ = std::make_unique<Spreader>(
       SpreadContext{loop_, node_, *server_, *warden_, run_dir_, is_local_cluster, spreading, node_.origin()},
       broadcast_);
+  process_lister_ = std::make_unique<ProcessLister>(loop_, *warden_, *spreader_);
   apply_bulletin();
 }
 
@@ -241,6 +243,7 @@ void Agent::apply_bulletin() {
 
 void Agent::stop_serving() {
   let_programs_go();
+  process_lister_.reset();
   spreader_.reset();
   profiler_.reset();
   adviser_.reset();

@@ -35,6 +35,8 @@
 
 namespace keyspan::agent {
 
+class ProcessLister;
+
 class Spreader;
 
 // Joins a Node to Linux: its network and disk, and for each incarnation a warden and its programs.
@@ -86,8 +88,9 @@ class Agent final : public os::Task, node::Host {
   Diagnosis& diagnosis() { return diagnosis_; }
   SnapshotServer* snapshots() { return snapshots_.get(); }  // whenever there is a server
   programs::Server* server() { return server_.get(); }
-  profile::Profiler* profiler() { return profiler_.get(); }  // whenever there is a server
-  Spreader* spreader() { return spreader_.get(); }           // likewise
+  profile::Profiler* profiler() { return profiler_.get(); }          // whenever there is a server
+  Spreader* spreader() { return spreader_.get(); }                   // likewise
+  ProcessLister* process_lister() { return process_lister_.get(); }  // likewise
 
   bool poll() override;
   Time prepare_to_sleep() override;
@@ -150,6 +153,7 @@ class Agent final : public os::Task, node::Host {
   std::unique_ptr<profile::Profiler> profiler_;
   std::unique_ptr<profile::Adviser> adviser_;
   std::unique_ptr<Spreader> spreader_;
+  std::unique_ptr<ProcessLister> process_lister_;
   std::unique_ptr<warden::Warden> warden_;  // last, so that the programs die before what serves them
   std::optional<PidRange> unserved_;  // admitted with these pids, but a shortage has kept it from serving
   Time serve_at_ = kNever;

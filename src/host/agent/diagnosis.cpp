@@ -166,7 +166,7 @@ void Diagnosis::answer(const Json& question, const Reply& reply) {
   if (command == "revive")
     return agent_.pager().revive(question.at("segment"), [reply] { reply(Json::object()); });
   if (command == "callers") return reply(callers(*agent_.server(), user));
-  if (command == "processes") return reply(list_processes(*agent_.warden(), *agent_.spreader(), user));
+  if (command == "processes") return agent_.process_lister()->list(user, reply);
   if (command == "load") return reply(agent_.spreader()->load(question.at("asker")));
   if (command == "programs") return reply(program_search_.answer(question));
   const auto send = [reply](const profile::Window& window) { reply({{"processes", window}}); };

@@ -4,7 +4,42 @@
 
 namespace keyspan::agent {
 
-// This node's answer to `keyspan ps`: the user's processes, or everyone's for root, without Keyspan's own.
-Broadcast::Json list_processes(const warden::Warden& warden, const Spreader& spreader, uint32_t user);
+// This node's answers to `keyspan ps`: the user's processes, or everyone's for root, without Keyspan's own.
+// There may be tens of thousands, so it reads them a slice at a time.
+class ProcessLister final : os::Task {
+ public:
+  ProcessLister(os::EventLoop& loop, const warden::Warden& warden, const Spreader& spreader)
+      : loop_(loop), warden_(warden), spreader_(spreader) {
+    loop.add(*this);
+  }
+  ~ProcessLister() override { loop_.remove(*this); }
+
+  void list(uint32_t user, Broadcast::Reply reply) { requests_.push_back({user, std::move(reply)}); }
+
+ private:
+  struct Request {
+    uint32_t user = 0;
+    Broadcast::Reply reply;
+  };
+
+  // One walk serves all who asked before it began, so no backlog can grow.
+  struct Walk {
+    std::vector<Request> requests;
+    std::vector<pid_t> pids;
+    size_t next = 0;
+    Broadcast::Json found = Broadcast::Json::array();
+  };
+
+  bool poll() override;
+  Time prepare_to_sleep() override { return walk_ || !requests_.empty() ? Time::min() : kNever; }
+  void add(pid_t pid, const std::map<int32_t, int32_t>& guests_parents);
+  void answer(const Request& request) const;
+
+  os::EventLoop& loop_;
+  const warden::Warden& warden_;
+  const Spreader& spreader_;
+  std::vector<Request> requests_;
+  std::unique_ptr<Walk> walk_;
+};
 
 }  // namespace keyspan::agent

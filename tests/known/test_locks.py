@@ -1,0 +1,59 @@
+"""Open bugs in locks and handlers. Each test states what should hold, and is expected to fail."""
+
+import fcntl
+import select
+import time
+
+from localcluster import LocalCluster
+from stage import LONG_LEASE, PROGRAMS, heavy
+from support import PIPES, comes_true, configured, program_of, read_line
+from test_hidden import FOLDER
+from test_known_issues import known
+from test_named_semaphores import USER
+from weather import Weather
+
+
+@heavy
+@known("flock-misses-alarm", is_race=True)
+def test_an_alarm_ends_a_file_lock_after_the_warning_too(tmp_path):
+    with configured(tmp_path, 3, LONG_LEASE) as cluster:
+        cluster.run(0, [USER, "attach:1"])
+        actions = ["attach:1", "file:/dev/shm/first", "flock", "file:/mnt/second", "pause", "alarm", "flock"]
+        runner = cluster.start(1, ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs new /mnt && exec "$@"', "sh", USER, *actions], **PIPES)
+        for _ in range(4):
+            runner.stdout.readline()
+        held = open(f"/proc/{program_of(runner)}/root/mnt/second")
+        fcntl.flock(held, fcntl.LOCK_EX)
+        cluster.drill("pause", 1)
+        print(file=runner.stdin, flush=True)
+        time.sleep(2)
+        cluster.drill("resume", 1)
+        assert comes_true(lambda: runner.poll() == 0, 2)
+
+
+@known("robust-mutex-stays-held")
+def test_an_unknown_build_of_glibc_with_robust_mutexes_gets_no_segment():
+    """Its mutex would stay held after its owner's death, so it should be refused as a known build is."""
+    with LocalCluster(1) as cluster:
+        assert cluster.run(0, [FOLDER / "other-libc-O2", "thread", "robust", "attach"], check=False).returncode != 0
+
+
+@known("handler-runs-inside-call", is_race=True)
+def test_a_handler_that_a_raw_call_sets_during_a_first_call_runs_after_it(tmp_path):
+    with configured(tmp_path, 3, LONG_LEASE) as cluster:
+        runner = cluster.start(1, [PROGRAMS / "raw-handler"], **PIPES)
+        read_line(runner.stdout)
+        cluster.drill("pause", 1)
+        print(file=runner.stdin, flush=True)
+        ran_inside = comes_true(lambda: select.select([runner.stdout], [], [], 0)[0], 2)
+        cluster.drill("resume", 1)
+        assert not ran_inside
+
+
+@heavy
+@known("third-node-starves", is_race=True)
+def test_a_slow_node_gets_its_turns_at_a_busy_spin_lock():
+    with LocalCluster(3) as cluster, Weather(cluster, "--delay-ms", 5, source="127.1.0.102"):
+        takers = [cluster.start(node, [PROGRAMS / "spin-taker"], **PIPES) for node in range(3)]
+        turns = [int(taker.communicate(timeout=120)[0]) for taker in takers]
+    assert min(turns) > max(turns) / 100

@@ -1,0 +1,217 @@
+"""Open bugs that an operator meets. Each test states what should hold, and is expected to fail."""
+
+import os
+import resource
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from localcluster import BIN, LocalCluster, eventually, run_checked
+from stage import PROGRAMS, answers, heavy, stage
+from support import PATIENCE, PERL, PIPES, Spinner, comes_true, configured, in_network, is_dead, log, read_line, runs_no_further
+from test_ends import VICTIM
+from test_exits import Pinner
+from test_known_issues import known
+from test_leaving import agent_pid, attach, await_rest, fill_what_one_rack_holds
+from test_outages import COUNCIL
+from test_spaces import ADA, BOB, MAKE, open_site
+from weather import Weather
+
+
+def kilobytes(pid, field):
+    return int(Path(f"/proc/{pid}/status").read_text().split(f"{field}:")[1].split()[0])
+
+
+@heavy
+@known("old-voters-fork-cluster")
+def test_retired_voters_with_old_folders_start_no_second_cluster(folder):
+    with LocalCluster(3) as cluster:
+        for node in range(3):
+            shutil.copytree(cluster.directory / f"node{node}/data", folder / str(node))
+        for _ in range(3):
+            cluster.keyspan("grow")
+        for node in range(3):
+            agent = agent_pid(cluster, node)
+            os.kill(agent, signal.SIGTERM)
+            eventually(lambda: is_dead(agent), 3 * PATIENCE)
+        cluster.drill("cut", "0,1,2")
+        for node in range(3):
+            shutil.copytree(folder / str(node), cluster.directory / f"node{node}/data", dirs_exist_ok=True)
+            cluster.drill("restart", node)
+        cluster.run(3, ["perl", "-e", MAKE])
+        rival = cluster.start(0, ["perl", "-e", MAKE])
+        assert not comes_true(lambda: rival.poll() == 0, 20)
+
+
+@heavy
+@known("last-listed-crash-freezes")
+def test_programs_go_on_after_the_last_listed_machine_has_crashed_too():
+    with LocalCluster(6) as cluster:
+
+        def is_whole():
+            status = cluster.ask_agent(5, "status")
+            voters = [each["name"] for each in status["nodes"] if each["voter"] and each["state"] == "up"]
+            return len(voters) == 3 and f"node{node}" not in voters
+
+        for node in (0, 1):
+            cluster.drill("crash", node)
+            eventually(is_whole)
+        cluster.drill("crash", 2)
+        assert not comes_true(lambda: cluster.ask_agent(5, "status")["frozen"], 20)
+
+
+@known("starved-node-kills-programs")
+def test_a_node_whose_warden_is_late_keeps_its_programs_if_nobody_has_expelled_it(folder):
+    with LocalCluster(3) as cluster:
+        spinner, warden = Spinner(cluster, 2, folder), cluster.status()["local"][2]["warden_pid"]
+        os.kill(warden, signal.SIGSTOP)
+        cluster.drill("blackout")
+        assert not comes_true(lambda: runs_no_further(spinner.pid), 20)
+
+
+@heavy
+@known("unjoinable-pair-expels", is_race=True)
+def test_a_node_that_cannot_reach_every_other_is_expelled_only_once():
+    with LocalCluster(5) as cluster:
+        cluster.drill("cut", 4, "--from", "1,2,3")
+        cluster.drill("cut", 3, "--from", 0)
+        assert not comes_true(lambda: sum(log(cluster, node).count("error: expelled") for node in range(5)) > 1, 100)
+
+
+@known("lasting-pin-stops-releases")
+def test_a_page_that_stays_pinned_holds_up_no_other_process(tmp_path):
+    with stage(tmp_path) as world:
+        neighbour, counter = world.spawn(VICTIM), world.set(0)
+        pinner = Pinner(world)
+        neighbour.begin(f"semop({counter}, (0, 1, 0))")
+        has_posted = answers(neighbour, 3)
+        pinner.end("os._exit(0)")
+        assert has_posted
+
+
+@heavy
+@known("overcommit-ends-agent", is_race=True)
+def test_an_agent_that_is_refused_memory_within_its_budget_goes_on():
+    """A limit on its data stands for strict overcommit, which is for the whole machine."""
+    with LocalCluster(1) as cluster:
+        agent = agent_pid(cluster, 0)
+        resource.prlimit(agent, resource.RLIMIT_CORE, (0, 0))
+        resource.prlimit(agent, resource.RLIMIT_DATA, [kilobytes(agent, "VmData") + 4096 << 10] * 2)
+        cluster.run(0, ["perl", "-e", "semget(0, 32000, 0600) // last for 1 .. 1000"], check=False, timeout=PATIENCE)
+        assert not comes_true(lambda: is_dead(agent), 2)
+
+
+@heavy
+@known("attachments-outgrow-budget", is_race=True)
+def test_a_million_attachments_keep_an_agent_within_its_budget(folder):
+    with configured(folder, 3, "memory_mb = 256") as cluster:
+        cluster.run(0, [BIN / "memory_mover", "crowd"], input="", timeout=5 * PATIENCE)
+        assert kilobytes(agent_pid(cluster, 0), "VmHWM") < 256 << 10
+
+
+@heavy
+@known("crowds-stall-agent", is_race=True)
+def test_an_agent_answers_promptly_while_a_crowd_begins_futex_waits():
+    assert longest_answer_beside("waits") < 0.2
+
+
+@heavy
+def test_an_agent_answers_promptly_while_it_lists_a_crowd():
+    assert longest_answer_beside("processes") < 0.2
+
+
+def longest_answer_beside(crowd):
+    """A node that is silent for 0.2 s is suspected."""
+    with LocalCluster(3) as cluster:
+        job = cluster.start(0, [PROGRAMS / "known-crowd", crowd], **PIPES)
+        read_line(job.stdout)
+        longest, end = 0.0, time.monotonic() + 5
+        with subprocess.Popen([BIN / "keyspan", "ps", "--dir", cluster.directory, "--node", "1"], stdout=subprocess.DEVNULL):
+            while (began := time.monotonic()) < end:
+                cluster.ask_agent(0, "status")
+                longest = max(longest, time.monotonic() - began)
+        return longest
+
+
+@heavy
+@known("waiting-hog-kills-bystander", is_race=True)
+def test_a_small_job_outlasts_a_hog_that_has_filled_the_last_machine_of_a_rack(folder):
+    with configured(folder, 8, "memory_mb = 256", "--domains", 2) as cluster:
+        await_rest(cluster, 8)
+        for node in (3, 5, 7):
+            cluster.drill("crash", node)
+        await_rest(cluster, 5)
+        fill_what_one_rack_holds(cluster)
+        eventually(lambda: cluster.ask_agent(1, "activity")["gauges"]["memory_rationing"], 2 * PATIENCE)
+        time.sleep(5)
+        small = cluster.start(2, ["setpriv", f"--reuid={ADA}", *PERL, "$at = shmat(shmget(0, 40 << 20, 0600), undef, 0); memwrite($at, 'x' x 4096, $_ << 12, 4096) for 0 .. 10239"])
+        assert comes_true(lambda: small.poll() == 0, 15)
+
+
+@heavy
+@known("cut-off-snapshot-waits")
+def test_a_snapshot_on_a_node_that_is_cut_off_ends(tmp_path):
+    with LocalCluster(4) as cluster:
+        cluster.drill("cut", 3)
+        with subprocess.Popen([BIN / "keyspan", "space", "snapshot", "default", tmp_path, "--wait", "1", "--dir", cluster.directory, "--node", "3"]) as command:
+            has_ended = comes_true(lambda: command.poll() is not None, 6)
+            command.kill()
+        assert has_ended
+
+
+@known("snapshot-owner-cannot-restore")
+def test_an_owner_can_restore_the_snapshot_that_they_could_take(folder):
+    for site in open_site(3):
+        saved = site.keyspan.with_name("saved")
+        saved.mkdir()
+        os.chown(saved, BOB, BOB)
+        site.space("create", "team", user=BOB)
+        site.space("allow", "team", "--users", ADA, user=BOB)
+        site.perl("team", 0, MAKE, user=ADA)
+        site.space("snapshot", "team", saved, user=BOB)
+        assert site.space("restore", saved, "--as", "again", "--renumber", user=BOB, check=False).stderr == ""
+
+
+@known("full-run-folder-refuses-job")
+def test_a_job_enters_a_new_space_while_the_run_folder_is_full():
+    with LocalCluster(1) as cluster:
+        agent = ["nsenter", "--mount", "--target", agent_pid(cluster, 0)]
+        limits = cluster.directory / "node0/run/private/limits"
+        run_checked([*agent, "sh", "-c", 'mount --mkdir -t tmpfs -o size=4k full "$0" && echo >"$0/filler"', limits])
+        try:
+            assert cluster.run(0, ["true"], env=os.environ | {"KEYSPAN_SPACE": "new"}, check=False).stderr == ""
+        finally:
+            run_checked([*agent, "umount", "--lazy", limits])
+
+
+@heavy
+@known("early-sigbus-near-full", is_race=True)
+def test_a_job_that_fits_can_rewrite_its_pages_after_restarts(folder):
+    with configured(folder, 4, "memory_mb = 256") as cluster:
+        room = int(cluster.run(0, [BIN / "memory_hog", "fill", 1, 1 << 18, 1]).stdout.split()[0])
+        cluster.run(0, ["ipcrm", "--all"])
+        fill = [BIN / "memory_hog", "fill", 2, room * 97 // 100, 1]
+        eventually(lambda: cluster.run(0, fill).stdout.split()[1] == "ok")
+        for node in (3, 2):
+            cluster.drill("restart", node)
+            eventually(lambda: cluster.run(node, ["true"], check=False).returncode == 0)
+            await_rest(cluster, 4)
+            assert cluster.run(1, fill).stdout.split()[1] == "ok"
+
+
+@heavy
+@known("slow-path-not-relayed", is_race=True)
+def test_reads_over_a_slow_path_without_tcp_stay_relayed():
+    with LocalCluster(5) as cluster:
+        pair = "{ 127.1.0.103, 127.1.0.104 }"
+        rules = "add table ip wall\nadd chain ip wall in { type filter hook input priority 0; }\n"
+        rules += f"add rule ip wall in ip saddr {pair} ip daddr {pair} meta l4proto tcp drop\n"
+        cluster.run(3, [*PERL, f"{attach(60 * 256)} memwrite($at, 'x' x 4096, $_ << 20, 4096) for 0 .. 59"])
+        run_checked([*in_network(cluster), "/usr/sbin/nft", "-f", "-"], input=rules)
+        with Weather(cluster, "--delay-ms", 450, source="127.1.0.104"):
+            reads = f"{attach(60 * 256)} for (1 .. 60) {{ $began = time; memread($at, $got, $_ ** 3 % 59 << 20, 1); print time - $began, ' ' }}"
+            seconds = cluster.run(4, [*PERL, reads], timeout=5 * PATIENCE).stdout.split()
+        assert max(map(int, seconds)) < 15  # the first relay takes 4 s and sixteen round trips
