@@ -834,3 +834,4 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A worker was spread into another folder with the same path](bugs/spread-wrong-folder.md)
 - [A cut-off lock holder's write to NFS lands late](bugs/cut-holders-write-lands-late.md)
 - [A virtual machine that was suspended with its clock reads stale pages](bugs/suspended-machine-reads-stale.md)
+- [`keyspan ps` stalled a crowded node](bugs/ps-stalls-agent.md)
