@@ -11,3 +11,5 @@ Until the end shows, nobody can tell a fatal signal from one that has not yet be
 |---|---|
 | Make no proof beside such a handler | It is exact, but every Fortran program has one, so the customer's sweeps would all be 25 to 50 times slower. |
 | Put the shim before the handler, to give the rights back | It needs system calls in a handler that may run in a sandbox or on a small stack, and the tracer for static programs. Only the prover knows which handlers end, and doing it for all would save every page at each tick of a timer. It is the next thing to try. |
+
+A build with [no proofs at all](steered-loop-risks-pages.md) passes that case. It also showed that the case at first failed for the wrong reason: it counted the pages that the loop had really written.

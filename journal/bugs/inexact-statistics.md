@@ -21,6 +21,8 @@ After stores to 100 pages, it is 198.
 | Count those whose accessed bit is set | 111 too. The kernel sets the bit as the agent maps the page. |
 | Map nothing ahead, so that each first touch faults | Timed, not built. On a loaded machine a fault took 104 to 133 µs, and filling a segment takes 5.8 to 6.2 µs for each page now. |
 
+[A later trial](skipped-pages-are-charged.md) built that for writes. The count would also need each node to report its touched pages.
+
 Counting only pages that hold data would miss those that were read, which Linux counts. A statistic is not worth a fill that is 20 times slower.
 
 The tests of the first two are in `tests/clients/test_listings.py`. `test_known_issues.py` has expected failures for `shm_rss` and the rest of `shm_nattch`.

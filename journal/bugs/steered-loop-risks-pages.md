@@ -8,4 +8,8 @@ The guarantees excuse only a signal and a failed read, so this breaks them. It c
 **Why it stays.** Neither way needs anything set up before the proof, so no proof can rule it out. Trusting only registers would lose the proofs of unoptimized code, and a debugger can set registers too.
 Giving the rights back first would need a hook in the writer, which may run outside Keyspan.
 
+**A trial.** The one exact fix is to make no proofs, which takes one line in `Fetcher::wants_proof`. With it, [the ended loop's](ended-loop-risks-pages.md) test passed; no steered loop was run.
+On loopback, 20 steps of `fd3d.f` then took 2.8 s in place of 0.5, and `gain.c` 3.7 s in place of 1.1, in one run each with start-up. A real network adds a round trip for every page.
+It was not kept, since it would withdraw all that the manual says of fast writes. So a fix is possible, and that choice is open.
+
 **Test.** `test_a_loop_that_another_process_cuts_short_writes_what_is_claimed` in `proofs.claims` is expected to fail. It shows the wrong claim, and does not crash a node.

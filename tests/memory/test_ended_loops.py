@@ -22,9 +22,9 @@ int main(int argc, char** argv) {
   if (argc > 2 && fork()) wait(0), tell(0);
   char (*pages)[4096] = shmat(shmget(1, kPages * 4096, IPC_CREAT | 0600), 0, 0);
   if (mode == 'f') return !memset(pages, 7, kPages * 4096);
-  for (long i = 0; mode == 'c'; ++i) if (i == kPages || pages[i][1] != 7) return i < kPages;
+  for (long i = mode == 'u' ? 57 : 0; mode == 'a' || mode == 'u'; ++i) if (i == kPages || pages[i][1] != 7) return i < kPages;
   if (mode != 'd') signal(SIGFPE, mode == 'e' ? leave : tell);
-  for (long i = 0; i < kPages; ++i) pages[i][0] = kPages / (50 - i + pages[0][1]);  // soon by zero
+  for (long i = 0; i < kPages; ++i) pages[i][0] = kPages / (50 - i + pages[0][1]);  // by zero at page 57
 }"""
 
 
@@ -37,4 +37,4 @@ def test_a_crash_after_the_end_loses_no_page(waiting, tmp_path, way):
     with waiting.start(4, ["prlimit", "--core=0", program, way, "in a child"], stdout=subprocess.PIPE) as parent:
         assert parent.stdout.readline() == "\n"
         os.kill(agent, signal.SIGKILL)
-    assert waiting.run(0, [program, "check"], check=False).returncode == 0
+    assert waiting.run(0, [program, "unwritten" if way == "tell" else "all"], check=False).returncode == 0
