@@ -13,3 +13,5 @@
 **Cost.** One more call for a node's first open of a semaphore at 0.
 
 **What a fix needs.** The cluster keeps only a hash of each name. It would have to keep the names, and make or remove a link on every node before `sem_open` or `sem_unlink` returns.
+
+**Verdict.** A fix is possible, and was not attempted. Each home could keep the name beside the first value, and a listing of `/dev/shm` could first ask every shard and make the missing links. The segment's page cannot hold the name, since a dead holder may have taken that page with it.

@@ -13,3 +13,6 @@
 **Cost.** One more call for a process's first `ftok` of a local path, and for each `ftok` of a missing file.
 
 **Rejected.** Giving the recorded key. The master may have removed its file since, and programs take a failing `ftok` to mean that their server has gone.
+
+**Verdict.** Not attempted. The master's node could be asked to `stat` the path with the caller's rights. That is right only while it is up, and for a file that one machine made.
+If each machine has a copy and a program removes its own, Linux would give ENOENT, and the question would find another copy. Nothing tells that removal from a file that was never there.

@@ -298,10 +298,11 @@ def test_senders_to_a_full_queue_block_though_their_texts_exceed_the_quota():
 def test_a_program_that_starts_as_its_node_joins_has_the_present_limits():
     with LocalCluster(4) as cluster:
         cluster.keyspan("space", "set", "default", "--limit", "msgmax=500000")
-        address = cluster.ask_agent(0, "status")["nodes"][3]["address"].partition(":")[0]
-        with Weather(cluster, "--delay-ms", 100, source=address), ThreadPoolExecutor() as pool:
+        queue = cluster.run(0, ["perl", "-e", "print 0 + msgget(0, 0600)"]).stdout
+        send = f"print msgsnd({queue}, pack('q x10000', 1), 0) ? 'sent' : $!"
+        with Weather(cluster, "--delay-ms", 60), ThreadPoolExecutor() as pool:
             cluster.drill("crash", 3)
             restart = pool.submit(cluster.drill, "restart", 3)
-            first = eventually(lambda: cluster.run(3, ["cat", "/proc/sys/kernel/msgmax"], check=False).stdout, 120, pause=0)
+            first = eventually(lambda: cluster.run(3, ["perl", "-e", send], check=False).stdout, 120, pause=0)
             restart.result()
-        assert first == "500000\n"
+        assert first == "sent"

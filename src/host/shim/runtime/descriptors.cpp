@@ -28,7 +28,6 @@ struct Gate {
 namespace {
 
 KS_NEXT(close, int(int))
-KS_NEXT(close_range, int(unsigned, unsigned, int))
 KS_NEXT(closefrom, int(int))
 KS_NEXT(dup, int(int))
 KS_NEXT(dup2, int(int, int))
@@ -72,15 +71,16 @@ long choose(int source, int target, Duplicate duplicate) {
   return result;
 }
 
-template <class Close>
-int close_many(Close close) {
+// It calls no library, whose own closes and opens would wait for it.
+long close_many(unsigned first, unsigned last, int flags) {
+  const auto close = [&] { return raw(SYS_close_range, first, last, flags); };
   Gate* gate = gate_among_threads();
   if (gate == nullptr) return close();
   for (;; pause_briefly()) {
     const SignalsBlocked blocked;
     ++gate->range_closers;
     const bool is_clear = gate->brief_borrowers == 0;
-    const int result = is_clear ? close() : 0;
+    const long result = is_clear ? close() : 0;
     gate->wanted = !is_clear;
     --gate->range_closers;
     if (is_clear) return result;
@@ -141,12 +141,12 @@ KS_REPLACE_FOR_LIBC(int, close, "2.2.5", int descriptor) {
   return next_close.get()(gate == nullptr || is_programs(*gate, descriptor) ? descriptor : -1);
 }
 
-KS_REPLACE(int, close_range, unsigned first, unsigned last, int flags) {
-  return close_many([&] { return next_close_range.get()(first, last, flags); });
+KS_REPLACE_FOR_LIBC(int, close_range, "2.34", unsigned first, unsigned last, int flags) {
+  return to_libc(close_many(first, last, flags));
 }
 
-KS_REPLACE(int, closefrom, int first) {
-  return close_many([&] { return next_closefrom.get()(first); });
+KS_REPLACE_FOR_LIBC(void, closefrom, "2.34", int first) {
+  if (close_many(first < 0 ? 0 : first, ~0U, 0) != 0) next_closefrom.get()(first);
 }
 
 // Old programs, csh among them, close descriptor 2 and then copy standard output there.
