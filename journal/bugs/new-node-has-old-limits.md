@@ -9,3 +9,5 @@
 **Test.** `test_a_program_that_starts_as_its_node_joins_has_the_present_limits`.
 
 **Cost.** A new node starts no program while shard 0 is out of reach.
+
+**Wrong guess.** The first test passed without the fix. It ran `cat` and then Perl, whose first `stat` probably waits for the cluster long enough.

@@ -295,14 +295,16 @@ def test_senders_to_a_full_queue_block_though_their_texts_exceed_the_quota():
         assert cluster.keyspan("run", "--node", 1, "--space", "job", "--", "perl", "-e", script).stdout == ""
 
 
-def test_a_program_that_starts_as_its_node_joins_has_the_present_limits():
+def test_a_program_that_starts_as_its_node_joins_has_the_present_limits(tmp_path):
+    """It must make no `stat`, which would wait for the cluster."""
     with LocalCluster(4) as cluster:
         cluster.keyspan("space", "set", "default", "--limit", "msgmax=500000")
         queue = cluster.run(0, ["perl", "-e", "print 0 + msgget(0, 0600)"]).stdout
-        send = f"print msgsnd({queue}, pack('q x10000', 1), 0) ? 'sent' : $!"
+        source = f'#include <stdio.h>\n#include <sys/msg.h>\nlong text[2000] = {{1}}; int main() {{ printf(msgsnd({queue}, text, 10000, 0) ? "%m" : "sent"); }}'
+        run_checked(["gcc", "-x", "c", "-", "-o", tmp_path / "send"], input=source)
         with Weather(cluster, "--delay-ms", 60), ThreadPoolExecutor() as pool:
             cluster.drill("crash", 3)
             restart = pool.submit(cluster.drill, "restart", 3)
-            first = eventually(lambda: cluster.run(3, ["perl", "-e", send], check=False).stdout, 120, pause=0)
+            first = eventually(lambda: cluster.run(3, [tmp_path / "send"], check=False).stdout, 120, pause=0)
             restart.result()
         assert first == "sent"
