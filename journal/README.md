@@ -835,3 +835,5 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A cut-off lock holder's write to NFS lands late](bugs/cut-holders-write-lands-late.md)
 - [A virtual machine that was suspended with its clock reads stale pages](bugs/suspended-machine-reads-stale.md)
 - [`keyspan ps` stalled a crowded node](bugs/ps-stalls-agent.md)
+- [Machines get different keys for a local file](bugs/local-keys-differ.md)
+- [The inode in `/proc/PID/maps` is not the segment's id](bugs/maps-inode-not-id.md)
