@@ -329,14 +329,16 @@ def test_a_new_cluster_keeps_the_saved_keys_and_avoids_the_old_pids_and_ids(tmp_
         assert (taken, key(new, 5), new.perl(None, 0, brief) == old_id) == ([""] * 3, old_key, False)
 
 
-@pytest.mark.parametrize("forks", [0, pytest.param(25_000, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: stored-pid-comes-back"))])
-def test_pids_that_only_a_segment_names_do_not_come_back_even_on_a_node_that_joins_later(tmp_path, forks):
+@pytest.mark.parametrize("forks, is_used", [(0, True), (25_000, False), pytest.param(25_000, True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: stored-pid-comes-back"))])
+def test_pids_that_only_a_segment_names_do_not_come_back_even_on_a_node_that_joins_later(tmp_path, forks, is_used):
     for old in open_site(4):
         old.perl(None, 0, "shmget(1, 32, 01600)")
         owners = [int(old.perl(None, node, f"shmwrite(shmget(1, 0, 0), $$, 8 * {node}, 8); print $$")) for node in (3, 2, 1, 0)]
         old.run(None, 1, ["sh", "-c", f"echo $(($$ + {forks})) >/proc/sys/kernel/ns_last_pid"])
         old.space("snapshot", "default", tmp_path / "saved")
     for new in open_site(3):
+        for node in range(3 * is_used):
+            new.run(None, node, ["true"])
         new.space("restore", tmp_path / "saved")
         new.cluster.keyspan("grow")
         pids = [int(new.perl(None, node, "print $$")) for node in range(4)]

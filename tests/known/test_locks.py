@@ -5,23 +5,33 @@ import select
 import time
 
 from localcluster import LocalCluster
-from stage import LONG_LEASE, PROGRAMS, heavy
+from stage import LONG_LEASE, PROGRAMS, PYTHON, heavy
 from support import PIPES, comes_true, configured, program_of, read_line
 from test_hidden import FOLDER
 from test_known_issues import known
-from test_named_semaphores import USER
 from weather import Weather
+
+LOCKER = """
+import ctypes, os, signal
+libc = ctypes.CDLL(None)
+libc.shmat(libc.shmget(1, 0, 0), None, 0)
+libc.flock(os.open("/dev/shm/first", os.O_CREAT), 2)
+libc.mount(b"new", b"/mnt", b"tmpfs", 0, None)
+second = os.open("/mnt/second", os.O_CREAT)
+print(signal.signal(signal.SIGALRM, print), flush=True)
+input()
+signal.alarm(1)
+libc.flock(second, 2)
+"""
 
 
 @heavy
 @known("flock-misses-alarm", is_race=True)
 def test_an_alarm_ends_a_file_lock_after_the_warning_too(tmp_path):
     with configured(tmp_path, 3, LONG_LEASE) as cluster:
-        cluster.run(0, [USER, "attach:1"])
-        actions = ["attach:1", "file:/dev/shm/first", "flock", "file:/mnt/second", "pause", "alarm", "flock"]
-        runner = cluster.start(1, ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs new /mnt && exec "$@"', "sh", USER, *actions], **PIPES)
-        for _ in range(4):
-            runner.stdout.readline()
+        cluster.run(0, ["perl", "-e", "shmget(1, 1, 01600)"])
+        runner = cluster.start(1, ["unshare", "--mount", *PYTHON, LOCKER], **PIPES)
+        read_line(runner.stdout)
         held = open(f"/proc/{program_of(runner)}/root/mnt/second")
         fcntl.flock(held, fcntl.LOCK_EX)
         cluster.drill("pause", 1)

@@ -95,11 +95,11 @@ def test_a_page_that_stays_pinned_holds_up_no_other_process(tmp_path):
 @heavy
 @known("overcommit-ends-agent", is_race=True)
 def test_an_agent_that_is_refused_memory_within_its_budget_goes_on():
-    """A limit on its data stands for strict overcommit, which is for the whole machine."""
+    """A limit on its data stands for another process that takes everything under strict overcommit."""
     with LocalCluster(1) as cluster:
         agent = agent_pid(cluster, 0)
         resource.prlimit(agent, resource.RLIMIT_CORE, (0, 0))
-        resource.prlimit(agent, resource.RLIMIT_DATA, [kilobytes(agent, "VmData") + 4096 << 10] * 2)
+        resource.prlimit(agent, resource.RLIMIT_DATA, (1, 1))
         cluster.run(0, ["perl", "-e", "semget(0, 32000, 0600) // last for 1 .. 1000"], check=False, timeout=PATIENCE)
         assert not comes_true(lambda: is_dead(agent), 2)
 

@@ -97,7 +97,7 @@ bool SpaceDirectory::run(const Call& call, const StepContext& context) {
     const size_t ended = end_restores(call.from, request.number, request.verb == Verb::Commit, context);
     if (ended != 0 && who.uid == kRoot) add_policy(request.policy);
     if (ended != 0 && !request.pids.empty()) {
-      for (const uint32_t pid : request.pids) restored_pids_.note(pid);
+      restored_pids_.add(request.pids);
       watchers_.outdate();
     }
     context.reply(call, static_cast<int64_t>(ended));

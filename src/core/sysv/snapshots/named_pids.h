@@ -27,16 +27,14 @@ class NamedPids {
                             for (const auto& [type, text] : batch.messages) note(type);
                           },
                           [&](const snapshot::LastPids& last) {
-                            for (const uint32_t pid : last.pids) note(pid);
+                            for (const uint32_t pid : last.pids) note(pid, kLast);
                           },
                           [](const auto&) {}},
                record);
   }
 
-  void note(int64_t pid) {
-    if (pid <= 0 || pid >= kPidLimit) return;
-    uint32_t& highest = highest_[pid / kBlock];
-    highest = std::max(highest, static_cast<uint32_t>(pid));
+  void add(const std::vector<uint32_t>& highest) {
+    for (const uint32_t pid : highest) note(pid & ~kLast, pid & kLast);
   }
 
   std::vector<uint32_t> highest() const {
@@ -46,13 +44,17 @@ class NamedPids {
     return pids;
   }
 
-  // Of what highest() gave, the one that a node should go on behind, or 0. It skips half of its range at
-  // most, or its own pids would come back soon.
-  static uint32_t to_pass(const std::vector<uint32_t>& highest, const PidRange& range) {
+  // Of what highest() gave, the one that a node should go on behind, or 0. It skips half of its range at most,
+  // or its own pids would come back soon. One that has used none can go on from any saved node's last pid.
+  static uint32_t to_pass(const std::vector<uint32_t>& highest, const PidRange& range, bool is_unused) {
     const uint32_t middle = range.first + range.count / 2;
     uint32_t last = 0;
-    for (const uint32_t pid : highest) {
-      if (pid >= range.first && pid / kBlock * kBlock < middle) last = std::min(pid, middle - 1);
+    for (const uint32_t marked : highest) {
+      const uint32_t pid = marked & ~kLast;
+      if (!range.contains(pid)) continue;
+      if (is_unused && (marked & kLast) != 0 && pid + range.count / 32 + kReserve < range.first + range.count)
+        last = std::max(last, pid);
+      if (pid / kBlock * kBlock < middle) last = std::max(last, std::min(pid, middle - 1));
     }
     return last;
   }
@@ -62,6 +64,14 @@ class NamedPids {
  private:
   static constexpr int64_t kPidLimit = 1 << 22;
   static constexpr uint32_t kBlock = 500;
+  static constexpr uint32_t kLast = 1U << 31;  // marks a node's last pid
+  static constexpr uint32_t kReserve = 4000;  // the most that warden::PidCursor keeps, beyond its gap of a 32nd
+
+  void note(int64_t pid, uint32_t mark = 0) {
+    if (pid <= 0 || pid >= kPidLimit) return;
+    uint32_t& highest = highest_[pid / kBlock | mark];
+    highest = std::max(highest, static_cast<uint32_t>(pid) | mark);
+  }
 
   std::map<uint32_t, uint32_t> highest_;
 };
