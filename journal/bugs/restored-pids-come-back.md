@@ -15,4 +15,4 @@ A snapshot now has each node's last pid. The commit hands all these pids to the 
 
 ## What is left
 This is `stored-pid-comes-back`. A node that has already run programs skips half of its range at most, so it ignores a last pid in the upper half, and an old process's low pid comes back, as the same test shows after 25,000 forks. Skipping further would wind the cursor round to pids that the new cluster has just used, and any user can restore a snapshot.
-A node that is silent at the snapshot is missing from it, and a lost directory forgets the pids. A program that starts within a round trip of its node's admission comes before the bulletin (`new-node-has-old-limits`).
+A node that is silent at the snapshot is missing from it, and a lost directory forgets the pids.

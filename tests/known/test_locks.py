@@ -63,7 +63,7 @@ def test_a_handler_that_a_raw_call_sets_during_a_first_call_runs_after_it(tmp_pa
 @heavy
 @known("third-node-starves", is_race=True)
 def test_a_slow_node_gets_its_turns_at_a_busy_spin_lock():
-    with LocalCluster(3) as cluster, Weather(cluster, "--delay-ms", 5, source="127.1.0.102"):
+    with LocalCluster(3) as cluster, Weather(cluster, "--delay-ms", 2, source="127.1.0.102"):
         takers = [cluster.start(node, [PROGRAMS / "spin-taker"], **PIPES) for node in range(3)]
         turns = [int(taker.communicate(timeout=120)[0]) for taker in takers]
-    assert min(turns) > max(turns) / 100
+    assert min(turns) > max(turns) / 20

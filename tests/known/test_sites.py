@@ -193,7 +193,7 @@ def test_a_job_that_fits_can_rewrite_its_pages_after_restarts(folder):
     with configured(folder, 4, "memory_mb = 256") as cluster:
         room = int(cluster.run(0, [BIN / "memory_hog", "fill", 1, 1 << 18, 1]).stdout.split()[0])
         cluster.run(0, ["ipcrm", "--all"])
-        fill = [BIN / "memory_hog", "fill", 2, room * 97 // 100, 1]
+        fill = [BIN / "memory_hog", "fill", 2, room * 99 // 100, 1]
         eventually(lambda: cluster.run(0, fill).stdout.split()[1] == "ok")
         for node in (3, 2):
             cluster.drill("restart", node)
