@@ -334,7 +334,8 @@ def test_pids_that_only_a_segment_names_do_not_come_back_even_on_a_node_that_joi
     for old in open_site(4):
         old.perl(None, 0, "shmget(1, 32, 01600)")
         owners = [int(old.perl(None, node, f"shmwrite(shmget(1, 0, 0), $$, 8 * {node}, 8); print $$")) for node in (3, 2, 1, 0)]
-        old.run(None, 1, ["sh", "-c", f"echo $(($$ + {forks})) >/proc/sys/kernel/ns_last_pid"])
+        for node in range(4):
+            old.run(None, node, ["sh", "-c", f"echo $(($$ + {forks})) >/proc/sys/kernel/ns_last_pid"])
         old.space("snapshot", "default", tmp_path / "saved")
     for new in open_site(3):
         for node in range(3 * is_used):
@@ -342,7 +343,7 @@ def test_pids_that_only_a_segment_names_do_not_come_back_even_on_a_node_that_joi
         new.space("restore", tmp_path / "saved")
         new.cluster.keyspan("grow")
         pids = [int(new.perl(None, node, "print $$")) for node in range(4)]
-        assert all(not 0 <= owner - pid < 100 for pid in pids for owner in owners)
+        assert all(abs(pid - owner) > 100 for pid in pids for owner in owners)
 
 
 def test_removed_ids_do_not_come_back_after_many_creations_or_a_second_restore(tmp_path):

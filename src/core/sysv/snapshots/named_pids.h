@@ -44,8 +44,9 @@ class NamedPids {
     return pids;
   }
 
-  // Of what highest() gave, the one that a node should go on behind, or 0. It skips half of its range at most,
-  // or its own pids would come back soon. One that has used none can go on from any saved node's last pid.
+  // Of what highest() gave, the one that a node should go on behind, or 0. It skips half of its range at
+  // most, or its own pids would come back soon. One that has used none can go on from any saved node's last
+  // pid.
   static uint32_t to_pass(const std::vector<uint32_t>& highest, const PidRange& range, bool is_unused) {
     const uint32_t middle = range.first + range.count / 2;
     uint32_t last = 0;
@@ -65,7 +66,8 @@ class NamedPids {
   static constexpr int64_t kPidLimit = 1 << 22;
   static constexpr uint32_t kBlock = 500;
   static constexpr uint32_t kLast = 1U << 31;  // marks a node's last pid
-  static constexpr uint32_t kReserve = 4000;  // the most that warden::PidCursor keeps, beyond its gap of a 32nd
+  static constexpr uint32_t kReserve =
+      4000;  // the most that warden::PidCursor keeps, beyond its gap of a 32nd
 
   void note(int64_t pid, uint32_t mark = 0) {
     if (pid <= 0 || pid >= kPidLimit) return;
