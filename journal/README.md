@@ -837,3 +837,4 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [`keyspan ps` stalled a crowded node](bugs/ps-stalls-agent.md)
 - [Machines get different keys for a local file](bugs/local-keys-differ.md)
 - [The inode in `/proc/PID/maps` is not the segment's id](bugs/maps-inode-not-id.md)
+- [Bugs that were only in the journal or the manual got a row and a test](bugs/older-bugs-get-tests.md)
