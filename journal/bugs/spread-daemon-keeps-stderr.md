@@ -6,7 +6,7 @@
 
 **Fix.** Those messages are gone.
 
-**Test.** Only the tester's script is aimed at it.
+**Test.** The habit `a_daemon_lets_go_of_its_standard_error` in `spread.habits`, which came later.
 
 **Cost.** None.
 

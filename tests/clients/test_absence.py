@@ -209,6 +209,16 @@ def test_root_needs_its_capability_to_signal_another_users_process(cluster):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: remote-pid-silent-misses")
-@pytest.mark.parametrize("tool", ["taskset -p", "prlimit -p", "renice -n 19 -p"])
+@pytest.mark.parametrize("tool", ["taskset -p", "prlimit -p"])
 def test_tools_find_another_nodes_process(cluster, holder, tool):
     assert cluster.run(0, [*tool.split(), holder], check=False).returncode == 0
+
+
+def test_another_nodes_priority_is_set_with_the_callers_rights(cluster):
+    callers = [([], 12), (NOBODY, 14), (NOBODY, 13), (["setpriv", "--reuid=7"], 19), ([], 13),
+               (["setpriv", "--bounding-set=-sys_nice", "--inh-caps=-sys_nice"], 15)]
+    with cluster.start(1, [*NOBODY, "sh", "-c", "echo $$; read line"], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        ask = "print setpriority(0, {0}, shift) ? 0 : $! + 0, ' ', getpriority 0, {0}".format(int(process.stdout.readline()))
+        for node in 1, 0:
+            answers = [cluster.run(node, [*caller, "perl", "-e", ask, nice]).stdout for caller, nice in callers]
+            assert answers == ["0 12", "0 14", f"{errno.EACCES} 14", f"{errno.EPERM} 14", "0 13", f"{errno.EPERM} 13"]

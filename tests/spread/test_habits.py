@@ -220,6 +220,14 @@ HABITS = {
     "ps_lists_the_worker_once": """
         wait(start("os.system(f'ps -o pid= -p {os.getpid()} | wc -l')"))
     """,
+    "a_worker_lowers_its_masters_priority": """
+        wait(start("os.setpriority(0, os.getppid(), 19)")); say(os.nice(0))
+    """,
+    "a_daemon_lets_go_of_its_standard_error": """
+        (out, into), gate = os.pipe(), libc.semget(0, 1, 0o600)
+        wait(start(f"os.fork() or (os.closerange(0, 3), semop({gate}, -1))", lambda: os.dup2(into, 2)))
+        os.close(into); say(read_all(out)); semop(gate, 1); semop(gate, 0)
+    """,
     "offsets_and_append_mode": """
         with open("data", "w") as file: file.write("0123456789")
         def prepare():

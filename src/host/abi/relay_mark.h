@@ -2,9 +2,14 @@
 
 // How a SignalRelay's process is told from a program. Needs no C++ runtime.
 
+#include <cstdint>
 #include <string_view>
 
 namespace keyspan::programs {
+
+// As the low half of a kill's value, this has the target's node call setpriority with the high half instead.
+// abi/spread_marks.h has the other values.
+inline constexpr uint32_t kSetsPriority = 4;
 
 // From the text of /proc/PID/stat. Only a relay and init have both a parent outside the node and no exit
 // signal. A process that is being reaped reads as a relay.

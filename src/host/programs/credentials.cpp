@@ -82,6 +82,7 @@ Rights rights_of(pid_t host_tid, const proc::Status& status) {
                           .cap_fowner = has(CAP_FOWNER)},
           .real_uid = status.real_uid,
           .cap_kill = has(CAP_KILL),
+          .cap_nice = has(CAP_SYS_NICE),
           .has_user_namespace = !counts};
 }
 

@@ -24,6 +24,7 @@ struct Rights {
   sysv::Credentials credentials;
   uint32_t real_uid = 0;
   bool cap_kill = false;
+  bool cap_nice = false;
   bool has_user_namespace = false;  // of its own
   CredentialStamp stamp;            // for a slot: they count only while this holds
 };

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/sched.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -18,19 +19,18 @@ namespace {
 // Returns the child's pid or -errno. The child shares the agent's memory, since copying it would be slow,
 // and so touches no stack: it takes the user ids, makes one call, and exits with that call's errno. Its saved
 // uid stays root's, so the user cannot trace it.
-long clone_and_call(clone_args& child, long real_uid, long effective_uid, long call, long target, long signal,
-                    const siginfo_t* info) {
+long clone_and_call(clone_args& child, long real_uid, long effective_uid, long call, long first, long second, long third) {
   long result = SYS_clone3;
   asm volatile(
       "syscall\n test %%rax, %%rax\n jnz 2f\n"
       "mov %[real], %%rdi\n mov %[effective], %%rsi\n xor %%edx, %%edx\n mov %[setresuid], %%eax\n syscall\n"
       "test %%rax, %%rax\n jnz 1f\n"
-      "mov %[target], %%rdi\n mov %[signal], %%rsi\n mov %[info], %%rdx\n mov %[call], %%rax\n syscall\n"
+      "mov %[first], %%rdi\n mov %[second], %%rsi\n mov %[third], %%rdx\n mov %[call], %%rax\n syscall\n"
       "1: neg %%eax\n mov %%eax, %%edi\n mov %[exit], %%eax\n syscall\n"
       "2:"
       : "+&a"(result)
       : "D"(&child), "S"(sizeof(child)), [real] "r"(real_uid), [effective] "r"(effective_uid),
-        [call] "r"(call), [target] "r"(target), [signal] "r"(signal), [info] "r"(info),
+        [call] "r"(call), [first] "r"(first), [second] "r"(second), [third] "r"(third),
         [setresuid] "i"(SYS_setresuid), [exit] "i"(SYS_exit)
       : "rcx", "rdx", "r11", "memory");
   return result;
@@ -142,13 +142,17 @@ int SignalRelay::spawn(Sender& sender) {
   os::Fd room(dup(pid_namespace_));  // for the pidfd
   if (!room) return EAGAIN;
   const long pid = from_namespace(pid_namespace_, [&]() -> long {
-    const os::CapabilitiesLowered lowered(signal.cap_kill ? 0 : CAP_TO_MASK(CAP_KILL));
+    const os::CapabilitiesLowered lowered(signal.is_privileged() ? 0 : CAP_TO_MASK(CAP_KILL) | CAP_TO_MASK(CAP_SYS_NICE));
     if (!lowered) return -EAGAIN;
     return os::clone_with_pid(
         {.flags = CLONE_VM | CLONE_FILES | CLONE_FS}, signal.sender, [&](clone_args& child) {
-          return clone_and_call(child, signal.real_uid, signal.cap_kill ? 0 : signal.effective_uid,
+          const uid_t effective_uid = signal.is_privileged() ? 0 : signal.effective_uid;
+          if (signal.nice) {
+            return clone_and_call(child, signal.real_uid, effective_uid, SYS_setpriority, PRIO_PROCESS, signal.target, *signal.nice);
+          }
+          return clone_and_call(child, signal.real_uid, effective_uid,
                                 signal.queued ? SYS_rt_sigqueueinfo : SYS_kill, signal.target, signal.number,
-                                &sender.info);
+                                reinterpret_cast<long>(&sender.info));
         });
   });
   if (pid == -EEXIST) return EPERM;  // this node has outgrown its range, and given out the sender's pid

@@ -72,6 +72,7 @@ struct Thread {
   CredentialStamp stamp;  // of the credentials in `subject`
   uint32_t real_uid = 0;
   bool cap_kill = false;
+  bool cap_nice = false;
   bool has_user_namespace = false;
   bool is_new = true;
   bool may_feel_freeze = false;  // the node's last freeze may yet interrupt its call

@@ -17,6 +17,7 @@ void Thread::set_rights(Rights rights) {
   stamp = rights.stamp;
   real_uid = rights.real_uid;
   cap_kill = rights.cap_kill;
+  cap_nice = rights.cap_nice;
   has_user_namespace = rights.has_user_namespace;
 }
 

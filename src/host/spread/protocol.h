@@ -314,9 +314,10 @@ struct Kill {
   uint64_t value = 0;
   uint32_t real_uid = 0;
   uint32_t effective_uid = 0;
-  bool cap_kill = false;
+  bool is_privileged = false;
+  std::optional<int32_t> nice;  // for a setpriority in place of the signal
 
-  KS_FIELDS(target, number, queued, value, real_uid, effective_uid, cap_kill)
+  KS_FIELDS(target, number, queued, value, real_uid, effective_uid, is_privileged, nice)
 };
 
 struct Done {

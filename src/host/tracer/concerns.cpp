@@ -133,7 +133,7 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
   if (shim::looks_at_path(call.number))
     return {.before = may_name_semaphore(thread, call, space),
             .after = !is_plain_look(thread, call, space != nullptr)};
-  if (shim::reads_scheduling(call.number)) return {.after = shim::scheduled_process(call) > 0};
+  if (shim::is_about_scheduling(call.number)) return {.after = shim::scheduled_process(call) > 0};
   // A thread in a System V call can take the signal that woke this one, which would then not stop.
   if (is_reported_wait(call.number)) {
     if (space == nullptr || !space->is_shared() || !space->uses_system_v()) return {};
@@ -267,7 +267,7 @@ bool has_news(pid_t thread, const programs::SystemCall& call, long result) {
   if (shim::looks_at_path(call.number))
     return result == -ENOENT ||
            (shim::may_be_mistaken(std::max(-result, 0L)) && may_find_stand_in(thread, call));
-  if (shim::reads_scheduling(call.number)) return result == -ESRCH;
+  if (shim::is_about_scheduling(call.number)) return result == -ESRCH;
   if (is_reported_wait(call.number)) return false;
   switch (call.number) {
     case SYS_execve:

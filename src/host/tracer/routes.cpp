@@ -62,6 +62,7 @@ constexpr Route kFromExecutables[] = {
     {SYS_pidfd_open},
     {SYS_tgkill, {{2, kAll, 0}}},  // runtimes send their own threads other signals all the time
     {SYS_getpriority},
+    {SYS_setpriority},
     {SYS_sched_getscheduler},
     {SYS_sched_getparam},
     {SYS_getpgid},

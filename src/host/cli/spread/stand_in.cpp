@@ -340,7 +340,7 @@ void StandIn::pass_signals_on() {
 
 // A worker of root's may have given up rights since it started. A change of user clears our death signal.
 int StandIn::send_for_worker(const Kill& kill) {
-  const os::CapabilitiesLowered lowered(kill.cap_kill ? 0 : CAP_TO_MASK(CAP_KILL));
+  const os::CapabilitiesLowered lowered(kill.is_privileged ? 0 : CAP_TO_MASK(CAP_KILL) | CAP_TO_MASK(CAP_SYS_NICE));
   const bool is_root = getuid() == 0;
   const bool loses_mark = is_root && kill.effective_uid != 0 && death_signal_ != 0;
   const pid_t parent = marked(SYS_getppid);
@@ -351,7 +351,7 @@ int StandIn::send_for_worker(const Kill& kill) {
   info.si_pid = getpid();
   info.si_uid = getuid();
   info.si_value.sival_ptr = reinterpret_cast<void*>(kill.value);
-  const long result = marked(kill.queued ? SYS_rt_sigqueueinfo : SYS_kill, kill.target, kill.number, &info);
+  const long result = kill.nice ? marked(SYS_setpriority, PRIO_PROCESS, kill.target, *kill.nice) : marked(kill.queued ? SYS_rt_sigqueueinfo : SYS_kill, kill.target, kill.number, &info);
   if (is_root) raw(SYS_setresuid, 0, 0, 0);
   if (loses_mark) {
     prctl(PR_SET_PDEATHSIG, mark_of_parents_end());

@@ -16,6 +16,7 @@ namespace keyspan::shim {
 namespace {
 
 KS_NEXT(getpriority, int(int, id_t))
+KS_NEXT(setpriority, int(int, id_t, int))
 KS_NEXT(sched_getscheduler, int(pid_t))
 KS_NEXT(sched_getparam, int(pid_t, sched_param*))
 
@@ -63,6 +64,7 @@ int reviewed(const programs::SystemCall& call, Ask ask) {
 long review_scheduling(const programs::SystemCall& call, long result) {
   const pid_t pid = scheduled_process(call);
   if (result != -ESRCH || pid <= 0 || pid >= kFirstOutsideParent) return result;
+  if (call.number == SYS_setpriority) return set_priority_elsewhere(pid, static_cast<int>(call.arguments[2]));
   const Mirrored copy = mirror(pid, "stat");
   const Field field = call.number == SYS_getpriority      ? Field::Nice
                       : call.number == SYS_sched_getparam ? Field::Priority
@@ -78,6 +80,10 @@ long review_scheduling(const programs::SystemCall& call, long result) {
 
 KS_REPLACE(int, getpriority, int kind, id_t id) {
   return reviewed({SYS_getpriority, {kind, id}}, [&] { return next_getpriority.get()(kind, id); });
+}
+
+KS_REPLACE(int, setpriority, int kind, id_t id, int nice) {
+  return reviewed({SYS_setpriority, {kind, id, nice}}, [&] { return next_setpriority.get()(kind, id, nice); });
 }
 
 KS_REPLACE(int, sched_getscheduler, pid_t pid) {

@@ -1,6 +1,7 @@
 #pragma once
 
-// How a process of another node is scheduled, from the copy of its /proc/PID/stat.
+// How a process of another node is scheduled, from the copy of its /proc/PID/stat. Its own node
+// changes its priority.
 
 #include <sys/resource.h>
 
@@ -8,13 +9,13 @@
 
 namespace keyspan::shim {
 
-constexpr bool reads_scheduling(long number) {
-  return number == SYS_getpriority || number == SYS_sched_getscheduler || number == SYS_sched_getparam;
+constexpr bool is_about_scheduling(long number) {
+  return number == SYS_getpriority || number == SYS_setpriority || number == SYS_sched_getscheduler || number == SYS_sched_getparam;
 }
 
 // The pid that such a call names, or 0.
 constexpr pid_t scheduled_process(const programs::SystemCall& call) {
-  if (call.number != SYS_getpriority) return static_cast<pid_t>(call.arguments[0]);
+  if (call.number != SYS_getpriority && call.number != SYS_setpriority) return static_cast<pid_t>(call.arguments[0]);
   return static_cast<int>(call.arguments[0]) == PRIO_PROCESS ? static_cast<pid_t>(call.arguments[1]) : 0;
 }
 

@@ -184,6 +184,10 @@ bool lives_elsewhere(pid_t pid) {
   return result == 0 || result == -EPERM;
 }
 
+long set_priority_elsewhere(pid_t pid, int nice) {
+  return is_elsewhere(pid < 0 ? -pid : pid) ? ask_to_kill(pid, 0, int64_t{nice} << 32 | programs::kSetsPriority) : -ESRCH;
+}
+
 bool has_node(pid_t pid) { return tell_agent({.op = Op::FindNode, .id = pid}) != -ESRCH; }
 
 long mirror_process(pid_t pid) {

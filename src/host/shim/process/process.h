@@ -37,6 +37,9 @@ bool may_have_spread();
 // Whether a worker of another node's runs here with this pid.
 bool is_guest(pid_t pid);
 
+// For another node's process, or the negated id of its group.
+long set_priority_elsewhere(pid_t pid, int nice);
+
 // Whether the pid is outside this node's range.
 bool is_elsewhere(pid_t pid);
 

@@ -37,8 +37,8 @@ T* pointer(long word) {
     result = perform(call);
     return true;
   }
-  if (reads_scheduling(call.number)) {
-    result = review_scheduling(call, raw(call.number, a, b));
+  if (is_about_scheduling(call.number)) {
+    result = review_scheduling(call, raw(call.number, a, b, c));
     return true;
   }
   if (looks_at_path(call.number)) {

@@ -167,7 +167,7 @@ extern "C" [[noreturn]] void keyspan_visit(Visit& visit) {
     result = before(visit);
   } else if (looks_at_path(visit.call.number)) {
     result = review_look(visit.call, visit.result);
-  } else if (reads_scheduling(visit.call.number)) {
+  } else if (is_about_scheduling(visit.call.number)) {
     result = review_scheduling(visit.call, visit.result);
   } else if (visit.call.number == SYS_read && visit.result > 0) {
     const auto& [descriptor, buffer, size, d, e, f] = visit.call.arguments;
