@@ -1,13 +1,11 @@
-# A SIGKILL for a spread worker's old group ended it after `setsid`
+# A SIGKILL for a spread worker's old group ends it after `setsid`
 
-**Found by** reading.
+**Found by** reading. This bug is open.
 
-**Cause.** Its stand-in stayed in the old group.
+**Cause.** Its stand-in stays in the old group.
 
-**Fix.** The stand-in makes the worker's `setsid` or `setpgid(0, 0)` first, and gets a new witness. All is then as if the call had come before the `exec`.
+**Fix.** We had the stand-in make the worker's `setsid` or `setpgid(0, 0)` too, with a new witness, and then undid that. A model tester showed that the new group's own signals then went by way of the stand-in. So `timeout -s KILL` killed it and with it every descendant, a stopped worker's child could not wake it, and the sender's pid was lost. Those are commoner than this bug.
 
-**Test.** The job `a_worker_that_leaves_its_group_gets_only_the_new_ones_signals` in `spread.order`.
+**Test.** The job `a_worker_that_leaves_its_group_gets_only_the_new_ones_signals` in `spread.order` is expected to fail. `a_workers_new_group_signals_only_itself_and_names_the_sender` guards what the attempt broke.
 
-**Cost.** A round trip for those calls.
-
-**What is left** is part of `spread-stand-in-shows`. The stand-in stays if a child does, since that still needs the old group's signals. And the calls are not held for a worker with no forwarded file, since it is not traced, and a handler could give them EINTR.
+**Cost.** None.

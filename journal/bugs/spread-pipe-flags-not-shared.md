@@ -11,3 +11,5 @@
 **Cost.** Those three calls are held on every descriptor.
 
 **What is left,** by reading. The tracer judges by the local flag whether a handler may end a call. After another process has cleared the real one, a read is restarted where Linux gives EINTR.
+
+**A model tester found a fault in the fix** (spread-terminal-turns-nonblocking). Node.js took its terminal for a pipe and made it nonblocking for everyone. A terminal's flags are now the worker's own again.

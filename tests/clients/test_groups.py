@@ -108,10 +108,11 @@ def test_such_a_leader_stops_for_input_in_the_background_and_its_shell_knows(clu
     converse("\x04", r"\$ $")
 
 
-def test_an_earlier_child_keeps_the_terminal_when_its_parent_leads_their_group(cluster):
-    script = """pipe(R, W); unless ($child = fork) { close W; <R>; print tcgetpgrp(0) == getpgrp ? 'kept' : 'lost'; exit }
-        setpgrp(0, 0) && setpgrp($child, getpgrp $child) && tcsetpgrp(0, $$) or die;
-        unless (fork) { setpgrp(0, getppid) or die; exit }
-        close W; waitpid(-$$, 0) > 0 or die for 1, 2"""
+@pytest.mark.parametrize("script", [
+    "pipe(R, W); unless (fork) { close W; <R>; print tcgetpgrp(0) == getpgrp ? 'kept' : 'lost'; exit } setpgrp; close W; wait",
+    """pipe(R, W); $SIG{TTOU} = 'IGNORE'; sub child { fork or close(W), <R>, exit } child; setpgrp;
+       ($job = fork) or close(W), <R>, exit; setpgrp $job, $job; tcsetpgrp(0, $job); print getpgrp() == $$ && tcsetpgrp(0, $$) ? 'kept' : 'lost'""",
+], ids=["the_child", "a_leader_that_lends_it"])
+def test_who_keeps_the_terminal_after_a_leader_with_a_child_calls_setpgid(cluster, script):
     job = ["bash", "-mc", '"$@"; true', "bash", *cluster.command(0, ["perl", "-MPOSIX", "-e", script])]
     assert run_checked(["python3", "-c", "import pty, sys; pty.spawn(sys.argv[1:])", *job], input="").stdout == "kept"

@@ -136,6 +136,15 @@ JOBS = {
             say(os.getpgid(pid) == pid, os.getsid(pid) == pid); os.killpg(leader, SIGKILL); wait(leader)
             libc.killpg(pid, SIGUSR1); say(wait(pid))
     """,
+    "a_workers_new_group_signals_only_itself_and_names_the_sender": """
+        out, into = pipe()
+        say(wait(start('''
+        os.setsid(); pthread_sigmask(SIG_BLOCK, [SIGUSR1]); os.kill(0, SIGUSR1); say(sigwaitinfo([SIGUSR1]).si_pid == os.getpid())
+        out, into = pipe()
+        if not os.fork(): os.setsid(); os.kill(os.getppid(), SIGUSR1); os.close(into); os.read(out, 1); time.sleep(.2); os.mkdir("saved"); os._exit(0)
+        sigwait([SIGUSR1]); os.kill(0, SIGKILL)''')))
+        os.close(into); read_all(out); say(libc.rmdir(b"saved"))
+    """,
     "an_orphaned_group_is_not_left_stopped": """
         os.setsid() if not os.fork() else os._exit(os.wait()[1])
         pid = start_ready("ready(); sigwait([SIGRTMIN])", lambda: signal(SIGTSTP, SIG_DFL))
@@ -151,7 +160,11 @@ def delayed():
         yield made
 
 
-@pytest.mark.parametrize("job", JOBS)
+OPEN = {"a_worker_that_leaves_its_group_gets_only_the_new_ones_signals":
+        pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: spread-old-group-kills")}
+
+
+@pytest.mark.parametrize("job", [pytest.param(job, marks=OPEN.get(job, ())) for job in JOBS])
 def test_the_order_is_the_kernels(delayed, folder, job):
     agree(delayed, folder, JOBS[job])
 

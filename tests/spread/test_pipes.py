@@ -264,3 +264,27 @@ def test_a_wait_for_a_pipe_that_was_opened_by_its_path_swallows_no_alarm(cluster
             if missed := not sigtimedwait([SIGRTMIN], 20): break
         os.kill(pid, SIGTERM); os.close(out); say(missed, wait(pid))
     """)
+
+
+SHORT_CALLS = {
+    "vmsplice": "result = libc.vmsplice(9, (ctypes.c_char_p * 2)(bytes(200000), 200000), 1, 0) > 0",
+    "time_out": "import socket; ends = socket.socketpair(); ends[0].setsockopt(1, socket.SO_RCVTIMEO, bytes((ctypes.c_long * 2)(0, 50000)));"
+                "result = libc.splice(ends[0].fileno(), None, 9, None, 9, 0), ctypes.get_errno()",
+    "end_at_the_limit": "import resource; resource.setrlimit(resource.RLIMIT_FSIZE, (2, -1)); out, into = os.pipe(); os.write(into, b'ab'); os.close(into);"
+                        "result = [libc.splice(out, None, 8, None, 9, 0) for _ in range(2)]",
+}
+
+
+@pytest.mark.parametrize("call", SHORT_CALLS.values(), ids=SHORT_CALLS)
+def test_a_splice_ends_as_early_as_the_kernels(cluster, folder, call):
+    agree(cluster, folder, f"""
+        (out, into), log = os.pipe(), os.open("log", os.O_WRONLY | os.O_CREAT)
+        say(wait(start("alarm(20); {call}; say(result)", lambda: (os.dup2(into, 9), os.dup2(log, 8)))))
+    """)
+
+
+def test_a_runtime_that_unblocks_its_pipes_leaves_the_terminal_alone(cluster, folder):
+    agree(cluster, folder, """
+        keys, terminal = os.openpty()
+        say(wait(start("os.isatty(1) or os.set_blocking(1, False)", lambda: os.dup2(terminal, 1))), os.get_blocking(terminal))
+    """)

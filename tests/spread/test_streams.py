@@ -364,8 +364,8 @@ def test_a_signal_for_its_own_group_names_the_worker(cluster, folder):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: spread-stand-in-shows")
-def test_a_workers_new_group_is_seen_though_a_child_stays_in_the_old(cluster, folder):
+def test_a_workers_new_group_is_seen(cluster, folder):
     agree(cluster, folder, """
-        pid = start_ready("child = os.popen('cat', 'w'); os.setpgrp(); ready(); pause()")
+        pid = start_ready("os.setpgrp(); ready(); pause()")
         say(os.getpgid(pid) == pid); os.kill(pid, SIGKILL); wait(pid)
     """)

@@ -6,13 +6,13 @@
 #include <cstring>
 
 #include "abi/marshal.h"
+#include "abi/relay_mark.h"
 #include "base/slice.h"
 #include "os/pidfd.h"
 #include "os/proc.h"
 #include "programs/request.h"
 #include "programs/user_namespace.h"
 #include "sysv/rules.h"
-#include "abi/relay_mark.h"
 
 namespace keyspan::programs {
 namespace {
@@ -320,8 +320,10 @@ Signal Dispatcher::signal_of(const Thread& thread, const Frame& frame) {
           .cap_kill = thread.cap_kill,
           .mirror = frame.op == Op::Mirror,
           .finds_node = frame.op == Op::FindNode,
-.nice = frame.op == Op::Kill && static_cast<uint32_t>(frame.value) == kSetsPriority ? std::optional<int32_t>(frame.value >> 32) : std::nullopt,
-.cap_nice = thread.cap_nice};
+          .nice = frame.op == Op::Kill && static_cast<uint32_t>(frame.value) == kSetsPriority
+                      ? std::optional<int32_t>(frame.value >> 32)
+                      : std::nullopt,
+          .cap_nice = thread.cap_nice};
 }
 
 void Dispatcher::send_signal(Thread& thread, const Frame& frame) {

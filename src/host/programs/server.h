@@ -85,8 +85,8 @@ struct Signal {
   uint32_t real_uid = 0;
   uint32_t effective_uid = 0;
   bool cap_kill = false;
-  bool mirror = false;      // no signal, but a request for a copy of the target's /proc/PID
-  bool finds_node = false;  // no signal either: the target's node only answers
+  bool mirror = false;          // no signal, but a request for a copy of the target's /proc/PID
+  bool finds_node = false;      // no signal either: the target's node only answers
   std::optional<int32_t> nice;  // no signal either, but a setpriority
   bool cap_nice = false;
 
@@ -95,7 +95,8 @@ struct Signal {
   // The pid in whose range the target is.
   int32_t leader() const { return static_cast<int32_t>(std::abs(int64_t{target})); }
 
-  KS_FIELDS(target, number, queued, value, sender, real_uid, effective_uid, cap_kill, mirror, finds_node, nice, cap_nice)
+  KS_FIELDS(target, number, queued, value, sender, real_uid, effective_uid, cap_kill, mirror, finds_node,
+            nice, cap_nice)
 };
 
 // Takes a signal to its target's node, and calls `done` exactly once with 0 or an errno. Before that it may

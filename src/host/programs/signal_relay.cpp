@@ -19,7 +19,8 @@ namespace {
 // Returns the child's pid or -errno. The child shares the agent's memory, since copying it would be slow,
 // and so touches no stack: it takes the user ids, makes one call, and exits with that call's errno. Its saved
 // uid stays root's, so the user cannot trace it.
-long clone_and_call(clone_args& child, long real_uid, long effective_uid, long call, long first, long second, long third) {
+long clone_and_call(clone_args& child, long real_uid, long effective_uid, long call, long first, long second,
+                    long third) {
   long result = SYS_clone3;
   asm volatile(
       "syscall\n test %%rax, %%rax\n jnz 2f\n"
@@ -142,13 +143,15 @@ int SignalRelay::spawn(Sender& sender) {
   os::Fd room(dup(pid_namespace_));  // for the pidfd
   if (!room) return EAGAIN;
   const long pid = from_namespace(pid_namespace_, [&]() -> long {
-    const os::CapabilitiesLowered lowered(signal.is_privileged() ? 0 : CAP_TO_MASK(CAP_KILL) | CAP_TO_MASK(CAP_SYS_NICE));
+    const os::CapabilitiesLowered lowered(
+        signal.is_privileged() ? 0 : CAP_TO_MASK(CAP_KILL) | CAP_TO_MASK(CAP_SYS_NICE));
     if (!lowered) return -EAGAIN;
     return os::clone_with_pid(
         {.flags = CLONE_VM | CLONE_FILES | CLONE_FS}, signal.sender, [&](clone_args& child) {
           const uid_t effective_uid = signal.is_privileged() ? 0 : signal.effective_uid;
           if (signal.nice) {
-            return clone_and_call(child, signal.real_uid, effective_uid, SYS_setpriority, PRIO_PROCESS, signal.target, *signal.nice);
+            return clone_and_call(child, signal.real_uid, effective_uid, SYS_setpriority, PRIO_PROCESS,
+                                  signal.target, *signal.nice);
           }
           return clone_and_call(child, signal.real_uid, effective_uid,
                                 signal.queued ? SYS_rt_sigqueueinfo : SYS_kill, signal.target, signal.number,

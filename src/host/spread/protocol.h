@@ -268,21 +268,6 @@ struct DeathSignalCall {
   KS_FIELDS(number, sets, signal)
 };
 
-// The worker's setsid, or its setpgid for a group of its own, for the stand-in to make too.
-struct LeadCall {
-  uint64_t number = 0;
-  bool is_session = false;
-
-  KS_FIELDS(number, is_session)
-};
-
-// From the stand-in to its agent, after such a call.
-struct Regrouped {
-  int32_t witness = 0;
-
-  KS_FIELDS(witness)
-};
-
 struct FileAnswer {
   uint64_t number = 0;
   int64_t result = 0;  // or -errno
@@ -396,6 +381,6 @@ struct Abandoned {
 
 using Message = std::variant<Launch, Started, Refused, Data, Flow, Signal, Kill, Done, Flush, Adopted,
                              Stopped, Ended, Taken, Abandoned, Sync, Entered, FileCall, FileAnswer, LockCall,
-                             PipeCall, DeathSignalCall, Heir, Detoured, DetourEnded, LeadCall, Regrouped>;
+                             PipeCall, DeathSignalCall, Heir, Detoured, DetourEnded>;
 
 }  // namespace keyspan::spread

@@ -72,8 +72,6 @@ constexpr Hold kHolds[] = {
     {{SYS_setregid}, kExact, Family::Process},
     {{SYS_setresuid}, kExact, Family::Process},
     {{SYS_setresgid}, kExact, Family::Process},
-    {{SYS_setsid}, kExact, Family::Process},
-    {{SYS_setpgid}, kExact, Family::Process},
     // A handler that restarts no call could give a held call EINTR, so it makes its process traced.
     {{SYS_rt_sigaction}, kExact},
 };

@@ -80,8 +80,6 @@ void StandIns::on_request(Worker& worker, spread::Message& message) {
     if (!std::exchange(worker.has_asked, true)) on_launch(worker, std::move(*launch));
   } else if (const auto* heir = std::get_if<spread::Heir>(&message)) {
     worker.heir = context_.server.host_thread(heir->pid);
-  } else if (const auto* regrouped = std::get_if<spread::Regrouped>(&message)) {
-    note_group(worker, regrouped->witness);
   } else if (std::holds_alternative<spread::Sync>(message)) {
     post(worker, message);  // it tells the worker nothing
   } else if (std::holds_alternative<spread::Flow>(message) ||
@@ -149,14 +147,10 @@ void StandIns::vet(Worker& worker) {
   launch.rights.space_id = worker.who.subject.credentials.space;
   launch.rights.proc_options = proc_options_;
   if (launch.rights.space.empty()) throw std::runtime_error("its key space is unknown");
-  note_group(worker, launch.witness);
-  context_.show_to_shims();
-}
-
-void StandIns::note_group(Worker& worker, int32_t witness) const {
-  worker.witness = context_.server.host_thread(witness);
+  worker.witness = context_.server.host_thread(launch.witness);
   worker.host_group = getpgid(worker.who.host_pid);
   worker.group = programs::proc::status(worker.who.host_pid).value_or(programs::proc::Status{}).group;
+  context_.show_to_shims();
 }
 
 void StandIns::place(Worker& worker) {

@@ -95,7 +95,6 @@ class StandIns final : programs::ProcessObserver {
   void on_hang_up(Worker& worker);
   void on_launch(Worker& worker, spread::Launch launch);
   void vet(Worker& worker);
-  void note_group(Worker& worker, int32_t witness) const;
   void place(Worker& worker);
   void keep_here(Worker& worker, const std::string& why);
   void on_refused(Worker& worker, const spread::Refused& refusal);

@@ -109,7 +109,8 @@ bool StandIns::send_for_worker(const programs::Signal& signal,
                                     [=] { done(error, target, sender); });
     });
     worker->channel->send(spread::Kill{target, signal.number, signal.queued, signal.value, signal.real_uid,
-                                       signal.is_privileged() ? 0 : signal.effective_uid, signal.is_privileged(), signal.nice});
+                                       signal.is_privileged() ? 0 : signal.effective_uid,
+                                       signal.is_privileged(), signal.nice});
   }
   return true;
 }

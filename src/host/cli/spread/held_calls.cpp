@@ -74,10 +74,9 @@ bool HeldCalls::serve_flags(const HeldCall& call, const OpenFile& file) {
   const FileCall::Verb verb = is_ioctl ? SetNonblocking : command == F_GETFL ? GetFlags : SetFlags;
   auto wanted = static_cast<int32_t>(call.arguments[2]);
   const int own = os::flags_of(call.thread(), static_cast<int>(call.arguments[0])) & ~O_CLOEXEC;
-  const bool is_inherited =
-      file.is_regular() ? (own & RemoteFiles::kInheritedMark) != 0 : LocalPipes::is_inherited(own);
-  if (!is_inherited ||
-      (is_ioctl && !tracer::peek(call.thread(), call.arguments[2], &wanted, sizeof wanted))) {
+  const bool is_shared =
+      file.is_regular() ? (own & RemoteFiles::kInheritedMark) != 0 : LocalPipes::shares_flags(file, own);
+  if (!is_shared || (is_ioctl && !tracer::peek(call.thread(), call.arguments[2], &wanted, sizeof wanted))) {
     call.answer();
     return true;
   }

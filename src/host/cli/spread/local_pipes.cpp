@@ -35,10 +35,12 @@ os::Fd LocalPipes::add(uint32_t stream, bool is_input) {
   return theirs;
 }
 
-bool LocalPipes::is_inherited(int flags) { return (flags & kOpenedByPath) == 0; }
+bool LocalPipes::shares_flags(const OpenFile& file, int flags) {
+  return !file.is_terminal && (flags & kOpenedByPath) == 0;
+}
 
-bool LocalPipes::may_wait(int flags, const FileAnswer& latest) {
-  return is_inherited(flags) ? !latest.is_nonblocking : (flags & O_NONBLOCK) == 0;
+bool LocalPipes::may_wait(const OpenFile& file, int flags, const FileAnswer& latest) {
+  return shares_flags(file, flags) ? !latest.is_nonblocking : (flags & O_NONBLOCK) == 0;
 }
 
 void LocalPipes::show(Pipe& pipe, uint32_t events) {

@@ -22,10 +22,11 @@ class LocalPipes {
   // Gives the worker's end.
   os::Fd add(uint32_t stream, bool is_input);
 
-  // By the flags of one of the worker's descriptors. One that it has opened again, as /dev/stdout, has flags
-  // of its own. The inherited one has the real file's.
-  static bool is_inherited(int flags);
-  static bool may_wait(int flags, const FileAnswer& latest);
+  // By the flags of one of the worker's descriptors. The inherited one has the real file's. One that it has
+  // opened again, as /dev/stdout, has its own. So has a terminal, which runtimes take for a pipe and make
+  // nonblocking.
+  static bool shares_flags(const OpenFile& file, int flags);
+  static bool may_wait(const OpenFile& file, int flags, const FileAnswer& latest);
 
   void on_flow(const Flow& flow);
 

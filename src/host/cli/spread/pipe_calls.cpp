@@ -19,10 +19,11 @@ constexpr int64_t kUsualPipeSize = 64 << 10;
 constexpr shim::SignalSet kIgnoredByDefault =
     signal_bit(SIGCHLD) | signal_bit(SIGCONT) | signal_bit(SIGURG) | signal_bit(SIGWINCH);
 
-bool may_wait(const HeldCall& call, const FileAnswer& latest) {
+bool may_wait(const HeldCall& call, const OpenFile& file, const FileAnswer& latest) {
   return !call.has_flag(RWF_NOWAIT) &&
          (call.number == SYS_vmsplice ||
-          LocalPipes::may_wait(os::flags_of(call.thread(), static_cast<int>(call.arguments[0])), latest));
+          LocalPipes::may_wait(file, os::flags_of(call.thread(), static_cast<int>(call.arguments[0])),
+                               latest));
 }
 
 }  // namespace
@@ -125,8 +126,9 @@ void PipeCalls::on_result(uint32_t stream, Transfer transfer, int64_t asked, con
   if (result <= 0 && result != -EAGAIN) return end(stream, transfer, result);
   transfer.done += std::clamp<int64_t>(result, 0, asked);
   transfer.waits = result < asked;
-  const bool has_input = call.is_read() && transfer.done != 0;
-  if (transfer.done == call.size() || (transfer.waits && (has_input || !may_wait(call, got))))
+  const bool has_enough = (call.is_read() || call.number == SYS_vmsplice) && transfer.done != 0;
+  if (transfer.done == call.size() ||
+      (transfer.waits && (has_enough || !may_wait(call, launch_.files[stream], got))))
     return end(stream, transfer, -EAGAIN);
   queues_[stream].transfers.push_front(std::move(transfer));
 }

@@ -7,7 +7,7 @@
 namespace keyspan::spread {
 
 // What a pipe, socket or terminal has for POLLIN, or is sure to take for POLLOUT. -EAGAIN if it is not ready.
-// An input's end or error counts as a byte, so that a read meets it.
+// A pipe's end gives 0. Any other end or error counts as a byte, so that a read meets it.
 int64_t ready_bytes(int file, short direction);
 
 // Sets room aside in any other file for as much of a write as its disk and the caller's limit allow. An

@@ -133,9 +133,9 @@ class Runner {
   std::string obstacle_at(int status) const;
   void on_end(int status);
   void serve_process(const HeldCall& call);
-  std::vector<pid_t> members_of(pid_t group) const;
+  bool has_own_group() const;
   void on_message(Message& message);
-  int send_signal(Signal signal) const;
+  int send_signal(const Signal& signal) const;
   int look();
   void kill_all();
   void reap();
@@ -169,7 +169,6 @@ class Runner {
   fs::path group_mark_;
   bool has_started_ = false;
   pid_t worker_ = 0;
-  pid_t left_group_ = 0;
   std::optional<int> status_;
   std::optional<Sync> sync_due_;
 };
@@ -371,12 +370,10 @@ int Runner::look() {
 }
 
 // With the user's rights, except that no worker survives its stand-in.
-int Runner::send_signal(Signal signal) const {
-  if (!status_ && left_group_ == getpgid(worker_)) signal.for_group = false;  // its call has yet to go on
+int Runner::send_signal(const Signal& signal) const {
   const pid_t target = signal.for_new_group ? -worker_ : signal.for_group ? -guest_.group.here : worker_;
   if (signal.number == SIGKILL && !status_ && !signal.for_new_group) kill(worker_, SIGKILL);
-  // Once the worker has ended, its id may come to be a stranger's.
-  if (status_ && !signal.for_group && (!signal.for_new_group || members_of(worker_).empty())) return ESRCH;
+  if (status_ && !signal.for_group && !(signal.for_new_group && has_own_group())) return ESRCH;
   if (signal.sender > 0 && !status_ && !signal.queued) {
     const pid_t in_node = signal.for_group ? 0 : launch_.rights.pid;
     if (const auto error =
@@ -410,32 +407,17 @@ void Runner::on_end(int status) {
   fs::rename(mark_, group_mark_, none);
 }
 
-// The stand-in follows a worker that makes a group of its own, as if that had been before the exec. It cannot
-// if it must still pass on the old group's signals, to children that stay there.
 void Runner::serve_process(const HeldCall& call) {
-  if (!has_started_) return call.answer();
-  const bool is_session = call.number == SYS_setsid;
-  if (!is_session && call.number != SYS_setpgid) return death_signal_.serve(call, worker_);
-  const auto is_own = [&](pid_t pid) { return pid == 0 || pid == launch_.rights.pid; };
-  if (!(is_session || (is_own(call.arguments[0]) && is_own(call.arguments[1]))) ||
-      guest_.group.here == worker_ || members_of(guest_.group.here) != std::vector{worker_})
-    return call.answer();
-  origin_.ask(call.thread(), LeadCall{.is_session = is_session}, [=, this](const FileAnswer& got) {
-    if (got.result >= 0 && left_group_ == 0) {
-      left_group_ = guest_.group.here.exchange(worker_);
-      mknod(group_mark_.c_str(), S_IFREG | 0444, 0);
-    }
-    call.answer();
-  });
+  has_started_ ? death_signal_.serve(call, worker_) : call.answer();
 }
 
-std::vector<pid_t> Runner::members_of(pid_t group) const {
-  std::ifstream all(fmt::format("/proc/self/fd/{}/cgroup.procs", admission_.cgroup.get()));
-  std::vector<pid_t> members;
-  for (pid_t each = 0; all >> each;) {
-    if (getpgid(each) == group) members.push_back(each);
+// Once the worker has ended, its id may come to be a stranger's.
+bool Runner::has_own_group() const {
+  std::ifstream members(fmt::format("/proc/self/fd/{}/cgroup.procs", admission_.cgroup.get()));
+  for (pid_t member = 0; members >> member;) {
+    if (getpgid(member) == worker_) return true;
   }
-  return members;
+  return false;
 }
 
 bool Runner::has_processes() const {

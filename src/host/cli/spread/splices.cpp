@@ -13,11 +13,13 @@
 #include "cli/spread/without_waiting.h"
 #include "os/proc.h"
 #include "os/ptrace.h"
+#include "tracer/waits.h"
 
 namespace keyspan::spread {
 namespace {
 
 using shim::raw;
+using Clock = std::chrono::steady_clock;
 
 // Nothing tells a filter's listener of a signal.
 constexpr int kLookIntervalMs = 8;
@@ -148,7 +150,8 @@ void Splices::advance(const Shared& splice) {
 void Splices::measure(const Shared& splice, const End& end, int64_t most, const Then& then) {
   const auto hear = [=, this, &end](const FileAnswer& got) {
     if (end.is_sequential) {
-      splice->may_wait &= end.stream ? LocalPipes::may_wait(end.flags, got) : (end.flags & O_NONBLOCK) == 0;
+      splice->may_wait &= end.stream ? LocalPipes::may_wait(launch_.files[*end.stream], end.flags, got)
+                                     : (end.flags & O_NONBLOCK) == 0;
     }
     got.result > 0 ? then(std::min(got.result, most)) : on_failure(splice, end, got.result);
   };
@@ -221,6 +224,10 @@ void Splices::on_failure(const Shared& splice, const End& end, long error) {
   if (!call.is_alive()) return;
   if (error == -EAGAIN && end.is_sequential && (splice->may_wait || splice->must_finish())) {
     splice->awaited = {end.copy.get(), end.direction};
+    const auto timeout =
+        tracer::timeout_of(call.thread(), {end.direction == POLLIN ? SYS_read : SYS_write, {end.descriptor}});
+    splice->deadline.reset();
+    if (timeout && !splice->must_finish()) splice->deadline = Clock::now() + timeout->length;
     return waiting_.push_back(splice);
   }
   if (error == -EPIPE) syscall(SYS_tkill, call.thread(), SIGPIPE);
@@ -242,7 +249,8 @@ int Splices::look() {
     if (!splice->must_finish() && ThreadState(splice->call.thread()).sleeps_deeply()) {
       finish(splice, os::kRestartIfAsked);  // see PipeCalls::end_if_interrupted
     } else if (poll(&splice->awaited, 1, 0) <= 0) {
-      waiting_.push_back(splice);
+      splice->deadline&& Clock::now() >= splice -> deadline ? finish(splice, -EAGAIN)
+                                                            : waiting_.push_back(splice);
     } else {
       splice->bytes.empty() ? advance(splice) : write(splice);
     }

@@ -56,6 +56,7 @@ class Splices {
     std::string bytes;  // read, and not yet written
     int64_t done = 0;
     pollfd awaited{};
+    std::optional<std::chrono::steady_clock::time_point> deadline;  // of a socket's time-out
 
     bool must_finish() const { return source.is_sequential && call.number != SYS_tee && !bytes.empty(); }
     int64_t position(const End& end) const { return end.offset ? *end.offset + done : -1; }

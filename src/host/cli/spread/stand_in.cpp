@@ -147,7 +147,6 @@ class StandIn {
   void watch_parent();
   void report_parent();
   void serve(const DeathSignalCall& call);
-  void serve(const LeadCall& call);
   int mark_of_parents_end() const;
   int send_for_worker(const Kill& kill);
   void stop_if_due();
@@ -247,18 +246,6 @@ int StandIn::mark_of_parents_end() const {
   return death_signal_ == 0 ? 0 : death_signal_ == SIGKILL ? kParentEndedFatally : kParentEnded;
 }
 
-// The worker is alone in both groups, so for now it does not matter whether a signal was for one of them.
-void StandIn::serve(const LeadCall& call) {
-  if ((call.is_session ? setsid() : setpgid(0, 0)) < 0) return tell(FileAnswer{call.number, -errno});
-  try {
-    channel_.send(Regrouped{witness_.emplace(program_.arguments).pid()});
-  } catch (const std::system_error& error) {
-    say(program_.path, fmt::format("alone will get its group's signals: {}", error.what()));
-    channel_.send(Regrouped{});
-  }
-  tell(FileAnswer{call.number});
-}
-
 // Whatever has been seen here may be the effect of a signal, or of a later step of its sender's.
 void StandIn::tell(const Message& news) {
   if (started_) pass_signals_on();
@@ -270,7 +257,6 @@ void StandIn::on_message(Message& message) {
   if (auto* data = std::get_if<Data>(&message)) pipes_.on_data(std::move(*data));
   if (auto* call = std::get_if<PipeCall>(&message)) tell(pipes_.serve(*call));
   if (const auto* call = std::get_if<DeathSignalCall>(&message)) serve(*call);
-  if (const auto* call = std::get_if<LeadCall>(&message)) serve(*call);
   if (std::holds_alternative<Started>(message)) on_started();
   if (std::holds_alternative<Flush>(message)) ++flushes_due_;
   if (std::holds_alternative<Sync>(message)) channel_.send(message);
@@ -309,7 +295,7 @@ void StandIn::on_started() {
 // No one knows the heir's pid.
 bool StandIn::is_for_group(const signalfd_siginfo& info) const {
   if (is_heir_) return !is_for_own_write(info);
-  return (info.ssi_code == SI_USER || info.ssi_code == SI_KERNEL) && witness_ &&
+  return (info.ssi_code == SI_USER || info.ssi_code == SI_KERNEL) &&
          witness_->take(static_cast<int>(info.ssi_signo));
 }
 
@@ -340,7 +326,8 @@ void StandIn::pass_signals_on() {
 
 // A worker of root's may have given up rights since it started. A change of user clears our death signal.
 int StandIn::send_for_worker(const Kill& kill) {
-  const os::CapabilitiesLowered lowered(kill.is_privileged ? 0 : CAP_TO_MASK(CAP_KILL) | CAP_TO_MASK(CAP_SYS_NICE));
+  const os::CapabilitiesLowered lowered(
+      kill.is_privileged ? 0 : CAP_TO_MASK(CAP_KILL) | CAP_TO_MASK(CAP_SYS_NICE));
   const bool is_root = getuid() == 0;
   const bool loses_mark = is_root && kill.effective_uid != 0 && death_signal_ != 0;
   const pid_t parent = marked(SYS_getppid);
@@ -351,7 +338,9 @@ int StandIn::send_for_worker(const Kill& kill) {
   info.si_pid = getpid();
   info.si_uid = getuid();
   info.si_value.sival_ptr = reinterpret_cast<void*>(kill.value);
-  const long result = kill.nice ? marked(SYS_setpriority, PRIO_PROCESS, kill.target, *kill.nice) : marked(kill.queued ? SYS_rt_sigqueueinfo : SYS_kill, kill.target, kill.number, &info);
+  const long result =
+      kill.nice ? marked(SYS_setpriority, PRIO_PROCESS, kill.target, *kill.nice)
+                : marked(kill.queued ? SYS_rt_sigqueueinfo : SYS_kill, kill.target, kill.number, &info);
   if (is_root) raw(SYS_setresuid, 0, 0, 0);
   if (loses_mark) {
     prctl(PR_SET_PDEATHSIG, mark_of_parents_end());

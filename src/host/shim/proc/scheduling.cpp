@@ -83,7 +83,8 @@ KS_REPLACE(int, getpriority, int kind, id_t id) {
 }
 
 KS_REPLACE(int, setpriority, int kind, id_t id, int nice) {
-  return reviewed({SYS_setpriority, {kind, id, nice}}, [&] { return next_setpriority.get()(kind, id, nice); });
+  return reviewed({SYS_setpriority, {kind, id, nice}},
+                  [&] { return next_setpriority.get()(kind, id, nice); });
 }
 
 KS_REPLACE(int, sched_getscheduler, pid_t pid) {

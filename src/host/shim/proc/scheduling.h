@@ -10,12 +10,14 @@
 namespace keyspan::shim {
 
 constexpr bool is_about_scheduling(long number) {
-  return number == SYS_getpriority || number == SYS_setpriority || number == SYS_sched_getscheduler || number == SYS_sched_getparam;
+  return number == SYS_getpriority || number == SYS_setpriority || number == SYS_sched_getscheduler ||
+         number == SYS_sched_getparam;
 }
 
 // The pid that such a call names, or 0.
 constexpr pid_t scheduled_process(const programs::SystemCall& call) {
-  if (call.number != SYS_getpriority && call.number != SYS_setpriority) return static_cast<pid_t>(call.arguments[0]);
+  if (call.number != SYS_getpriority && call.number != SYS_setpriority)
+    return static_cast<pid_t>(call.arguments[0]);
   return static_cast<int>(call.arguments[0]) == PRIO_PROCESS ? static_cast<pid_t>(call.arguments[1]) : 0;
 }
 

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/ioctl.h>
-#include <sys/wait.h>
 
 #include "shim/process/process.h"
 #include "shim/runtime/kernel.h"
@@ -58,31 +57,22 @@ std::optional<int> terminal_held_by(pid_t pid) {
   return held;
 }
 
-// A program may name its LedGroup by its own pid.
-pid_t true_group(pid_t group) {
-  return group > 0 && !is_outside_id(group) ? outside_group_led_by(group).value_or(group) : group;
-}
-
-// In its own group.
+// In its own group, which they cannot leave with it.
 bool has_children() {
   siginfo_t child{};
   return marked(SYS_waitid, P_PGID, 0, &child, WSTOPPED | WNOHANG | WNOWAIT, nullptr) == 0;
 }
 
 // The kernel cannot be told of an outside group, so a process can only stay in one. One that leaves its
-// LedGroup for a group of its own would stay in it on Linux, so it keeps the terminal. See enter/terminal.h.
+// LedGroup for a group of its own would stay in it on Linux, so it takes the terminal along, unless its
+// children need that. See enter/terminal.h.
 long join_group(pid_t pid, pid_t group) {
-  const pid_t self = marked(SYS_getpid);
-  const bool leads = (pid == 0 || pid == self) && (group == 0 || group == self) && marked(SYS_getppid) == 0;
-  if (!leads && group != pid) group = true_group(group);
   if ((is_outside_id(group) || may_have_spread()) && marked(SYS_getpgid, pid) == 0 &&
       outside_id(Circle::Group, pid) == group)
     return 0;
-  // Its children cannot come along, and only one group can have the terminal. So nothing changes, as on
-  // Linux.
-  if (leads && has_children() && outside_group_led_by(0) && !failed(outside_id(Circle::Foreground, 0)))
-    return 0;
-  const std::optional<int> terminal = leads ? terminal_held_by(0) : std::nullopt;
+  const pid_t self = marked(SYS_getpid);
+  const bool leads = (pid == 0 || pid == self) && (group == 0 || group == self) && marked(SYS_getppid) == 0;
+  const std::optional<int> terminal = leads && !has_children() ? terminal_held_by(0) : std::nullopt;
   const long result = marked(SYS_setpgid, pid, group);
   if (result == 0 && terminal) {
     const SignalsBlocked blocked;  // SIGTTOU
@@ -94,9 +84,7 @@ long join_group(pid_t pid, pid_t group) {
 // Likewise, a terminal can only stay with an outside group.
 std::optional<long> give_terminal(int terminal, uintptr_t address) {
   pid_t group = 0;
-  if (!OwnMemory().read(address, &group, sizeof(group))) return std::nullopt;
-  group = true_group(group);
-  if (!is_outside_id(group)) return std::nullopt;
+  if (!OwnMemory().read(address, &group, sizeof(group)) || !is_outside_id(group)) return std::nullopt;
   pid_t foreground = 0;
   if (const long error = ask_terminal(terminal, TIOCGPGRP, &foreground); error != 0) return error;
   return foreground == group ? 0 : -EPERM;
@@ -134,7 +122,7 @@ std::optional<pid_t> own_stand_in() {
 }
 
 programs::SystemCall wait_for_kernel(const programs::SystemCall& call) {
-  return is_own_outside(Circle::Group, true_group(awaited_group(call))) ? awaiting_own_group(call) : call;
+  return is_own_outside(Circle::Group, awaited_outside_group(call)) ? awaiting_own_group(call) : call;
 }
 
 std::optional<long> group_call(const programs::SystemCall& call) {

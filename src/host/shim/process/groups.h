@@ -25,17 +25,13 @@ inline constexpr uint32_t kOutsideIdMask = ~uint32_t{kOutsideIds - 1};
 
 constexpr bool is_outside_id(uint32_t id) { return (id & kOutsideIdMask) == kFirstOutsideId; }
 
-// The group that a wait4 or a waitid names. Not positive if it names none.
-constexpr pid_t awaited_group(const programs::SystemCall& call) {
+// The outside group that a wait4 or a waitid names, or 0.
+constexpr pid_t awaited_outside_group(const programs::SystemCall& call) {
   const auto& [a, b, c, d, e, f] = call.arguments;
   uint32_t group = 0;
   if (call.number == SYS_wait4) group = -static_cast<uint32_t>(a);
   if (call.number == SYS_waitid && static_cast<int>(a) == P_PGID) group = b;
-  return group;
-}
-
-constexpr pid_t awaited_outside_group(const programs::SystemCall& call) {
-  return is_outside_id(awaited_group(call)) ? awaited_group(call) : 0;
+  return is_outside_id(group) ? group : 0;
 }
 
 // The same wait, for the caller's own group.

@@ -185,7 +185,9 @@ bool lives_elsewhere(pid_t pid) {
 }
 
 long set_priority_elsewhere(pid_t pid, int nice) {
-  return is_elsewhere(pid < 0 ? -pid : pid) ? ask_to_kill(pid, 0, int64_t{nice} << 32 | programs::kSetsPriority) : -ESRCH;
+  return is_elsewhere(pid < 0 ? -pid : pid)
+             ? ask_to_kill(pid, 0, int64_t{nice} << 32 | programs::kSetsPriority)
+             : -ESRCH;
 }
 
 bool has_node(pid_t pid) { return tell_agent({.op = Op::FindNode, .id = pid}) != -ESRCH; }
