@@ -838,3 +838,4 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [Machines get different keys for a local file](bugs/local-keys-differ.md)
 - [The inode in `/proc/PID/maps` is not the segment's id](bugs/maps-inode-not-id.md)
 - [Bugs that were only in the journal or the manual got a row and a test](bugs/older-bugs-get-tests.md)
+- [`renice` took another node's process for dead](bugs/remote-pid-silent-misses.md)
