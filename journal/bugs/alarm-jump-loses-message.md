@@ -29,5 +29,21 @@ A call lives for at least 5 ms, which made the gap several times as long as in 0
 and the call's life ends one usual round trip after that. A process that has a timer from `timer_create` counts as always due, since walking those depends on the kernel's version. `Expiries.ACallOutlivesItsAlarmByOnlyARoundTrip` shows it.
 A handled signal that another process sends has no time that the node could know beforehand, and [keeps the longer gap](call-outruns-signal.md).
 
+## A call that has taken effect
+An alarm could still fire between a claim, a send or a post and its answer. A model tester showed that this can last as long as a failover, or another node's fault (`waiting-claim-outlasts-alarm`).
+A timer may always be late. So the agent's answer now names a timer whose signal is pending, and the shim takes that signal back and sets the timer again. It gets the time that the call had run before the signal, from 1 to 50 ms.
+The call returns, and `alarm(0)` cancels the timer as usual. The thread's next call first waits for a timer that is still set, or a loop of calls would put it off for ever.
+
+A dynamic program's handlers now all have a guard, which catches the signal, and proofs look through that guard. The tracer catches it for a static program.
+`test_a_call_that_has_taken_effect_returns_before_its_timer_fires` in `clients.overtaken_calls` shows it. A busy loop of calls pauses for about a millisecond at each alarm.
+
+| Rejected without being built | Why |
+|---|---|
+| Hold the signal until the next system call | That is `alarm(0)`, after which no alarm may come. |
+| Stop the timer during the call | Another signal's handler that jumps would leave it stopped. |
+| Block the signal during the call | It would go to another thread. |
+
 ## What is left
-A call that arrives before it expires takes what is there, even if its alarm fires on the way. Linux would have returned before the alarm. Here a handler that jumps skips the result, as it did in 0.5.0.
+- Another process's signal cannot be late, since its `kill` has returned. A fatal one cannot be caught. Linux has the same gap, but only for an instant.
+- A timer that repeats would lose its phase, so it is not put off. Nor is one that is aimed at a thread.
+- Nor is any in a dynamic program that has its own seccomp filter, or has set the handler by a raw system call.

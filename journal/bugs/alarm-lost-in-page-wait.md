@@ -10,4 +10,5 @@ Found by the model tester `clients`. A `semop` had its `sembuf` in a segment, on
 
 **Cost.** About 30 µs for each argument that lies in a segment, and a trip to the pager at the first call after an attach, detach or fork.
 
-**Left.** A dynamic program with threads, as an expected failure of the same test. The first fix blocked its signals too, and the model tester `memory` saw 9 alarms of 500 go to an idle thread.
+**Among threads.** The first fix blocked signals there too, and the model tester `memory` saw 9 alarms of 500 go to an idle thread. Now the handler runs, and its guard counts it in the thread's seat.
+That misses a handler that was set by a raw system call, and any in a program with its own seccomp filter.

@@ -1,9 +1,9 @@
 # A call on its way takes what was posted after its thread's signal
 
-This is open, as `call-outruns-signal`.
+This is fixed unless clocks differ. The rest is open, as `call-outruns-signal`.
 
 **The problem.** A process signals a thread whose `semop` is on its way, and then posts. If the post reaches the home first, the call takes it. A handler that jumps or exits then never sees that result.
-Linux has the same race until the signalled thread gets a core. Here it lasts until the call [expires](../decisions/three-hops.md#an-alarm), which is four usual calls and at least 5 ms.
+Linux has the same race until the signalled thread gets a core. Here it lasted until the call [expires](../decisions/three-hops.md#an-alarm), which is four usual calls and at least 5 ms.
 In 0.5.0 it lasted one round trip, because the home asked the node before each take. A handler that returns sees nothing wrong.
 
 | Option | Why it was not built |
@@ -12,4 +12,13 @@ In 0.5.0 it lasted one round trip, because the home asked the node before each t
 | Make `kill` wait for its target's call whatever the signal. | It does so for the signals that usually end a process. The others would each cost a call to the agent, and signals from outside Keyspan would keep the race. |
 | Ask the node before each take. | That is the two hops which held calls removed, and it leaves a round trip of the race. |
 
-**Test.** `test_a_signalled_call_leaves_what_is_posted_later_on_a_slow_network` in `clients.held_calls` is expected to fail. It delays the caller's node by 60 ms, since a test cannot aim at 5 ms.
+**Fix.** The home dates each rise and fall of a semaphore, and the last time that a queue lacked room. A call that left its node before the change that lets it succeed becomes a sleeper, with an offer at once.
+Its node looks at the thread after that change, so it sees every earlier signal. The table's last row is true only of a question that reserves nothing. A call that crosses no such change still takes three hops.
+
+**What failed.** One date for a whole set made the takes of a barrier wait for each other: a simulated stencil's step took 39 hops, where its bound is 24.
+
+**Test.** `test_a_signalled_call_leaves_what_comes_later_on_a_slow_network` in `clients.overtaken_calls`.
+
+**Cost.** A simulated barrier's step takes seven hops in place of six, since its master's take crosses the arrivals.
+
+**What is left.** The call's date is from its node's wall clock. If that is ahead, the gap is as long as the lead, and at most the call's life. An offer for every take would need no clock, at one or two more hops for each. That was not tried.

@@ -14,7 +14,7 @@ So a program that must lose nothing is already unsafe on Linux with that glibc, 
 **Fix.** The shim's `pthread_cancel` puts a guard in front of glibc's handler. For a thread in `msgrcv` or `msgsnd`, the guard makes cancellation deferred again and voids the slot's ticket. A call that has taken effect then returns,
 and any other ends with EINTR, where the thread is cancelled. Calls make no more system calls than before.
 
-From 2.34, glibc sets its handler inside the first `pthread_cancel`, which is often the only one. So the shim first aims one at a spare thread.
+From 2.34, glibc sets its handler inside the first `pthread_cancel`, which is often the only one. So the shim first aims one at a copy of the caller's own descriptor, with cancellation disabled. It used to be a spare thread, which could not always be started.
 
 | Rejected without being built | Why |
 |---|---|
@@ -22,7 +22,7 @@ From 2.34, glibc sets its handler inside the first `pthread_cancel`, which is of
 | Stay deferred, and let the wrapper wake the thread | A cancellation that missed the wrapper would never wake it. |
 | Catch the unwinding and put the message back | Another receiver may have seen the queue without it, and a send cannot be taken back. |
 
-**What is left.** glibc acts as it does on Linux if no spare thread can be started, or if a handler of the program's runs on top of the call just then.
+**What is left.** glibc acts as it does on Linux if a handler of the program's runs on top of the call just then.
 
 **Static glibc programs** do not use the wrapper. A busy worker lost 17 messages in 30 cancellations, against 26 in 0.5.0 and none on Linux. A sleeping one lost 41 in 100, against 1 in 0.5.0.
 If the signal comes just as a successful `msgrcv` or `msgsnd` returns, the tracer now leaves it pending until the thread's next system call. We had first rejected that, because a thread whose own cancellation is asynchronous might never make one.

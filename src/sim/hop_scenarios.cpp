@@ -131,7 +131,8 @@ void lone_locker_takes_two_round_trips(Simulation& sim) {
   });
 }
 
-// Arrivals reach the master in 3 hops, and its post wakes them in 3.
+// Arrivals reach the master in 3 hops, and its post wakes them in 3. A take that crosses a post needs a
+// claim.
 void barrier_draws_the_head_to_its_master(Simulation& sim) {
   constexpr int kOthers = 47;
   Course s(sim);
@@ -146,7 +147,7 @@ void barrier_draws_the_head_to_its_master(Simulation& sim) {
     }));
   }
   int round = 0;
-  s.expect_settled_hops(6, [&] {
+  s.expect_settled_hops(7, [&] {
     s.call(master, operate(set, op(2, -kOthers)));
     s.call(master, operate(set, op(round++ % 2, kOthers)));
   });

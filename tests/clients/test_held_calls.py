@@ -11,7 +11,7 @@ import pytest
 from localcluster import BIN, BareKernel, LocalCluster, eventually, run_checked
 from support import program_of, state
 from test_ends import OBSERVER, VICTIM, Puppet, World, machines, taking, world  # noqa: F401 (fixtures)
-from weather import Weather, inside
+from weather import inside
 
 HELD = BIN.parent / "tests/clients/held"
 every_case = pytest.mark.parametrize("case", ["jump", "nested", "fork", "context", "pending", "group", "jail", "place", "socket"])
@@ -249,24 +249,6 @@ def test_a_signal_ends_a_sleep_though_a_sibling_runs_its_handler(world):
     with world.slow():
         world.victim.signal(signal.SIGALRM)
     assert world.victim.result() == "EINTR"
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: call-outruns-signal")
-def test_a_signalled_call_leaves_what_is_posted_later_on_a_slow_network(tmp_path):
-    (tmp_path / "config.toml").write_text("lease_ms = 10000\n")
-    with LocalCluster(4, ["--config", tmp_path / "config.toml"]) as slow:
-        world = World(slow, tmp_path)
-        take, give, left = taking(world, "value")
-        world.victim(f"leave_on({int(signal.SIGUSR1)})")
-        with Weather(slow, "--delay-ms", 60, source=slow.ask_agent(0, "status")["nodes"][VICTIM]["address"].partition(":")[0]):
-            for _ in range(5):  # so that its node expects calls to be slow
-                world.victim(left)
-            world.victim.begin(take)
-            world.victim.await_call()
-            slow.ask_agent(VICTIM, "activity")
-            world.victim.signal(signal.SIGUSR1)
-            assert (world.observer(give), world.victim.result()) == (0, "ended")
-        assert world.observer(left) == 0
 
 
 @on_a_cluster

@@ -12,9 +12,6 @@ from localcluster import BIN, LocalCluster, eventually
 from support import program_of
 
 DYNAMIC, STATIC = (BIN.parent / "tests/clients" / name for name in ["latecomer", "latecomer-static"])
-AMONG_THREADS = pytest.param(
-    5, DYNAMIC, "threads", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: alarm-lost-in-page-wait")
-)
 
 
 @pytest.fixture(scope="module")
@@ -47,7 +44,7 @@ def signal_in(runner, pid, wait):
     os.kill(pid, signal.SIGUSR1)
 
 
-@pytest.mark.parametrize("key, program, way", [(1, DYNAMIC, "ops"), (2, DYNAMIC, "limit"), (3, STATIC, "ops"), AMONG_THREADS])
+@pytest.mark.parametrize("key, program, way", [(1, DYNAMIC, "ops"), (2, DYNAMIC, "limit"), (3, STATIC, "ops"), (5, DYNAMIC, "threads")])
 def test_while_an_arguments_page_is_fetched(cluster, key, program, way):
     cluster.run(1, [program, "fill", key])
     runner, pid = start(cluster, program, way, key)

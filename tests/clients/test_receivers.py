@@ -32,7 +32,8 @@ int main(int argc, char** argv) {
   printf("%d", lost);
 }"""
 
-CANCELLER = """#include <pthread.h>
+CANCELLER = """#define _GNU_SOURCE
+#include <pthread.h>
 #include <stdio.h>
 #include <sys/msg.h>
 #include <unistd.h>
@@ -48,9 +49,12 @@ int main(void) {
   for (int round = 0; round < 30; ++round) {
     for (int i = 0; i < 20; ++i) sent += msgsnd(queue, &(long){1}, 0, 0) == 0;
     pthread_t worker;
-    pthread_create(&worker, 0, work, 0);
+    pthread_attr_t small;
+    pthread_attr_init(&small), pthread_attr_setstacksize(&small, 1 << 20), pthread_create(&worker, &small, work, 0);
     while (received == sent - 20) continue;
     usleep(200);
+    pthread_attr_t huge;  // no other thread can be started
+    pthread_attr_init(&huge), pthread_attr_setstacksize(&huge, 1L << 60), pthread_setattr_default_np(&huge);
     pthread_cancel(worker);
     pthread_join(worker, 0);
     while (msgrcv(queue, &(long){0}, 0, 0, IPC_NOWAIT) == 0) ++received;

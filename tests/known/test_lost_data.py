@@ -9,9 +9,9 @@ from pathlib import Path
 
 import pytest
 from localcluster import LocalCluster, eventually
-from stage import PROGRAMS, PYTHON, answers, stage
-from support import comes_true
-from test_ends import HOLD, VICTIM
+from stage import LONG_LEASE, PYTHON, answers, stage
+from support import comes_true, configured
+from test_ends import HOLD, VICTIM, World, taking
 from test_escapes import FUSE, with_fuse
 from test_known_issues import known
 from test_leaving import agent_pid
@@ -21,14 +21,46 @@ VICTIMS_ADDRESS = f"127.1.0.{100 + VICTIM}"
 
 
 @known("alarm-jump-loses-message", is_race=True)
-def test_a_receive_that_an_alarm_ends_leaves_the_message(tmp_path):
+def test_a_receive_that_a_signal_ends_leaves_the_message(tmp_path):
     with stage(tmp_path) as world:
         queue = world.queue(lambda chain: VICTIM not in chain)
-        with Weather(world.machines, "--delay-ms", 20):
-            for milliseconds in range(10, 200, 20):
-                world.observer(f"msgsnd({queue})")
-                received = int(world.machines.run(VICTIM, [PROGRAMS / "timed-receiver", queue, milliseconds]).stdout)
-                assert world.observer(f"msgrcv({queue}, NOWAIT)") == ("ENOMSG" if received else 4)
+        world.victim(f"leave_on({int(signal.SIGUSR1)})")
+        world.victim.begin(f"msgrcv({queue})")
+        world.settle(world.victim)
+        with Weather(world.machines, "--delay-ms", 100, source=VICTIMS_ADDRESS):
+            world.observer(f"msgsnd({queue})")
+            time.sleep(0.05)  # the claim is on its way
+            world.victim.signal(signal.SIGUSR1)
+            assert world.victim.result() == 4 or world.observer(f"queued({queue})") == 1
+
+
+@pytest.mark.parametrize(
+    "kind",
+    [
+        pytest.param("message", marks=known("killed-receiver-takes-message", is_race=True)),
+        pytest.param("value", marks=known("call-outruns-signal", is_race=True)),
+    ],
+)
+def test_a_killed_caller_takes_nothing_later_though_its_clock_is_ahead(tmp_path, monkeypatch, kind):
+    monkeypatch.setenv("LD_PRELOAD", str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))))
+    for name, value in ("TIMESTAMP_FILE", "clock"), ("NO_CACHE", "1"), ("DONT_FAKE_MONOTONIC", "1"):
+        monkeypatch.setenv(f"FAKETIME_{name}", value)
+    with configured(tmp_path, 4, LONG_LEASE) as cluster:
+        monkeypatch.delenv("LD_PRELOAD")
+        world = World(cluster, tmp_path)
+        take, give, left = taking(world, kind)
+        with Weather(cluster, "--delay-ms", 100, source=VICTIMS_ADDRESS):
+            for _ in range(4):  # so that its node expects calls to be slow
+                world.victim(f"{give}, {take}")
+            (cluster.directory / f"node{VICTIM}/clock").write_text("+0.15\n")
+            world.victim.begin(take)
+            world.settle(world.victim) if kind == "message" else world.victim.await_call()
+            cluster.ask_agent(VICTIM, "activity")
+            world.victim.kill_unseen()
+            time.sleep(0.02)
+            world.observer(give)
+            world.victim.result()
+        assert world.observer(left) == 0
 
 
 @known("dead-receiver-takes-message", is_race=True)
@@ -44,20 +76,6 @@ def test_a_message_outlasts_a_machine_on_which_no_receive_returned_it(tmp_path):
             world.observer.result()
             received = world.victim.result() == 4
             assert received or comes_true(lambda: world.observer(f"queued({queue})") == 1, 12)
-
-
-@known("killed-receiver-takes-message", is_race=True)
-def test_a_receiver_that_is_killed_while_its_node_sends_late_takes_no_later_message(tmp_path):
-    with stage(tmp_path) as world:
-        queue = world.queue(lambda chain: VICTIM not in chain)
-        world.victim.begin(f"msgrcv({queue})")
-        world.settle(world.victim)
-        with Weather(world.machines, "--delay-ms", 150, source=VICTIMS_ADDRESS):
-            world.victim.kill_unseen()
-            time.sleep(0.05)
-            world.observer(f"msgsnd({queue})")
-        world.victim.result()
-        assert world.observer(f"queued({queue})") == 1
 
 
 @known("cut-holders-write-lands-late")

@@ -100,6 +100,14 @@ struct Invoke {
   KS_FIELDS(id, subject, request, interrupted, permit, expiry)
 };
 
+// Of a killed claimant, which keeps only what came earlier.
+struct Death {
+  Duration ago{};
+  WallTime at;  // as in Expiry
+
+  KS_FIELDS(ago, at)
+};
+
 // A node's word on a call that may be blocked.
 struct Update {
   enum class Verb : uint8_t {
@@ -120,10 +128,10 @@ struct Update {
   CallId call = 0;
   Verb verb = Verb::Interrupt;
   int32_t error = 0;
-  OfferId offer;                     // claimed or declined; for a TimeOut, its number is the sleep
-  std::optional<Duration> dead_for;  // of a killed claimant, which keeps only what came before its death
+  OfferId offer;  // claimed or declined; for a TimeOut, its number is the sleep
+  std::optional<Death> death;
 
-  KS_FIELDS(kind, object, call, verb, error, offer, dead_for)
+  KS_FIELDS(kind, object, call, verb, error, offer, death)
 };
 
 // Answered with Done.
@@ -294,6 +302,9 @@ struct AskAlive {
 // Starts a call's time-out, at whose end its node says TimeOut. That counts only if the same sleep still
 // lasts, so the call has then been blocked in its place for the whole time, however late any packet was.
 struct Asleep {
+  // A call's later ones keep its deadline, unless less than `length` or this is left.
+  static constexpr Duration kLongestRespite = 1s;
+
   Ticket sleep = 0;
   Duration length{};
 

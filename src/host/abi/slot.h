@@ -136,6 +136,19 @@ struct CallSite {
   }
 };
 
+// A timer that fired while a call was taking effect; see shim/signals/late_timers.h.
+struct FiredTimer {
+  static constexpr int32_t kAlarm = -1;
+
+  int32_t signal = 0;   // 0 if there is none
+  int32_t id = 0;       // from timer_create, or kAlarm
+  int64_t respite = 0;  // nanoseconds
+};
+
+// In r10 during the ioctl. If the tracer has caught a timer's signal at a successful return, it clears r10,
+// blocks all signals, and leaves the program's mask in r8.
+inline constexpr uint64_t kCatchTimers = 0x4B53'5449'4D45;
+
 // The program may write anything here at any time. The agent copies what it needs, then checks the copy.
 struct alignas(64) Slot {
   // Set before the frame is filled, and cleared by the answer. If the ioctl names another, a handler has used
@@ -152,6 +165,7 @@ struct alignas(64) Slot {
   std::atomic<int32_t> return_address;
   Frame frame;
   CallSite site;
+  FiredTimer fired;  // comes with the answer
 
   void announce(const Intent& intent) {
     intended_id.store(intent.id, std::memory_order_relaxed);

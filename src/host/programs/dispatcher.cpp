@@ -386,6 +386,7 @@ void Dispatcher::finish(Thread& thread, sysv::Result result) {
   const bool is_outcome = gives_outcome(thread.call->op) && result.value >= 0;
   if (thread.call->transit || (!is_outcome && result.data.size() > ioctl.room))
     return write_output(thread, std::move(result));
+  if (result.value >= 0 && may_sleep(thread.call->op)) report_fired_timer(thread);
   thread.slot->ticket.store(0, std::memory_order_relaxed);
   forget_call(thread);
   if (is_outcome) return call_file_.answer(ioctl, Outcome{result.value, result.created});

@@ -123,7 +123,9 @@ void Dispatcher::end_interrupted(Thread& thread, bool has_slept) {
     if (fails) thread.unclaimed = {call.digest, {-EINTR}};
     return forget_call(thread);
   }
-  if (call.yields_to_signal) return finish(thread, kHandleFirst);
+  // A sleep that the home vouches for may have been seen, so the handler cannot count as having come before
+  // it.
+  if (call.yields_to_signal) return finish(thread, has_slept && !call.excused ? -EINTR : kHandleFirst);
   if (!was_woken) return finish(thread, kResubmit);
   // While the signal is pending, whoever runs its handler gets EINTR, as on Linux. But another thread may
   // have taken it only because the chosen one was held. It still ends this sleep, unless it may have ended
@@ -138,6 +140,19 @@ void Dispatcher::end_interrupted(Thread& thread, bool has_slept) {
     return finish(thread, -EINTR);
   restart(thread);
   forget_call(thread);
+}
+
+// On Linux the call might have returned at once, and left the program all the time until the signal.
+void Dispatcher::report_fired_timer(Thread& thread) {
+  constexpr Duration kShortest = 1ms, kLongest = 50ms;
+  if (thread.stamp.alarm(thread.call->start) > clock_.now()) return;
+  call_file_.catch_up();
+  // It may not have run since. The first thread is the kernel's choice all the same.
+  if (!thread.call->woken && thread.host_tid != thread.process.host_pid) return;
+  const Time signalled = thread.call->woken ? thread.call->woken_at : clock_.now();
+  FiredTimer fired = find_fired_timer(thread.host_tid);
+  fired.respite = std::clamp(signalled - thread.call->start, kShortest, kLongest).count();
+  thread.slot->fired = fired;
 }
 
 bool Dispatcher::drop_saving_calls(ProcessId process) {
@@ -163,11 +178,12 @@ bool Dispatcher::can_claim(sysv::CallId call) {
 }
 
 // An ioctl gets one interrupt. If that came before the death, the error is on the side of leaving an offer.
+// It may have lain unread, but a held thread never runs again once it has learnt of its death.
 std::optional<Duration> Dispatcher::dead_for(sysv::CallId id) {
   const Thread& thread = *calls_.at(id);
   const Thread::Call& call = *thread.call;
   if (!call.woken || find_disturbance(thread.host_tid) != Disturbance::Death) return std::nullopt;
-  return clock_.now() - call.woken_at;
+  return std::max(clock_.now() - call.woken_at, time_since_last_turn(thread.host_tid));
 }
 
 // An offer may be younger than a fatal alarm, or than a signal whose handler may jump past the result. A

@@ -497,6 +497,7 @@ bool Tracee::pass_signal_back(int signal, Tracee& first) const {
 int Tracee::on_signal(int signal) {
   allow_cancellation();  // or a handler's return would block it for good
   if (signal == kCancelSignal) put_off_cancellation();
+  if (!saved_ && space_->is_resident()) catch_timer();
   if (std::exchange(has_false_sigpipe_, false) && signal == SIGPIPE) return 0;
   if (const auto original = passed_back_.extract(signal); original && info_of(thread_).si_code == SI_TKILL)
     ptrace(PTRACE_SETSIGINFO, thread_, 0, &original.mapped());
@@ -530,6 +531,21 @@ void Tracee::put_off_cancellation() {
   if (now.rip != after_message_call_ || static_cast<long>(now.rax) < 0) return;
   set_signal_mask(signal_mask() | kCancelBit);
   cancel_at_ = os::SystemClock().now() + kTimeToLeaveLibc;
+}
+
+// See programs::kCatchTimers. The kernel leaves the signal pending, since it is blocked now.
+void Tracee::catch_timer() const {
+  user_regs_struct now = registers();
+  const auto returned = static_cast<int64_t>(now.rax);
+  if (now.orig_rax != SYS_ioctl || now.r10 != programs::kCatchTimers || !space_->is_in_shim(now.rip) ||
+      returned < programs::kAnswerBias)
+    return;
+  const siginfo_t info = info_of(thread_);
+  if (info.si_signo != SIGALRM && info.si_code != SI_TIMER) return;
+  now.r10 = 0;
+  now.r8 = signal_mask();
+  set(now);
+  set_signal_mask(~uint64_t{0});
 }
 
 void Tracee::allow_cancellation() {

@@ -100,6 +100,7 @@ class Tracee {
   void let_stop_interrupt();
   int keep_handler_out(int signal) const;
   void put_off_cancellation();
+  void catch_timer() const;
   void allow_cancellation();
   uint64_t signal_mask() const;
   void set_signal_mask(uint64_t mask) const;

@@ -215,11 +215,12 @@ void Caller::submit(Pending& pending, ShardId shard, const Command& command) {
 
 void Caller::update(CallId call, const Pending& pending, Update::Verb verb, const Offer& offer) {
   const bool claims = verb == Update::Verb::Claim;
-  const std::optional<Duration> dead_for =
-      claims && !offer.firm ? pending.waiter->dead_for(call) : std::nullopt;
-  Bytes command = encode_command(
-      Update{pending.kind, pending.object, call, verb, pending.interrupted, offer.id, dead_for});
-  if (claims && offer.assured && !dead_for) return port_.deposit(*pending.shard, std::move(command));
+  std::optional<Death> death;
+  if (const auto ago = claims && !offer.firm ? pending.waiter->dead_for(call) : std::nullopt)
+    death = {*ago, expiry_policy_.now_at(*pending.shard) - *ago};
+  Bytes command =
+      encode_command(Update{pending.kind, pending.object, call, verb, pending.interrupted, offer.id, death});
+  if (claims && offer.assured && !death) return port_.deposit(*pending.shard, std::move(command));
   port_.submit(*pending.shard, std::move(command));
 }
 
@@ -376,7 +377,10 @@ void Caller::on_asleep(CallId call, const Asleep& asleep) {
   Pending& pending = calls_.at(call);
   deadlines_.erase({pending.deadline, call});
   pending.sleep = asleep.sleep;
-  pending.deadline = clock_.now() + asleep.length;
+  pending.deadline =
+      pending.deadline == kNever
+          ? clock_.now() + asleep.length
+          : std::max(pending.deadline, clock_.now() + std::min(asleep.length, Asleep::kLongestRespite));
   deadlines_.emplace(pending.deadline, call);
   pending.waiter->on_deadline(call, pending.deadline);
 }
@@ -417,17 +421,22 @@ void Caller::on_probe(CallId call) {
 // A frozen node sends it again too, since the call was made before the freeze.
 void Caller::on_expired(CallId call, const Expired& expired) {
   Pending& pending = calls_.at(call);
-  if (pending.withdrawn || !pending.waiter->can_claim(call)) return finish(call, {-kNeverSlept, {}, {}});
+  if (pending.withdrawn || !may_leave(*pending.expiring)) return finish(call, {-kNeverSlept, {}, {}});
   ++pending.expiries;
   pending.expiry = expiry_policy_.next(*pending.shard, *pending.expiry, expired, pending.alarm);
   send_home(*std::move(pending.expiring));
 }
 
-// A home trusts that a call's thread lived when the call left its node.
+// A home trusts that a call's thread lived when the call left its node. A killed one is still held, so its
+// post counts as made in time. But what it would take may have come since.
+bool Caller::may_leave(const Invoke& invoke) {
+  Waiter& waiter = *calls_.at(invoke.id).waiter;
+  return waiter.can_claim(invoke.id) && !(expires(invoke) && waiter.dead_for(invoke.id));
+}
+
 void Caller::check_after_wait(const Invoke& invoke) {
   const Pending& pending = calls_.at(invoke.id);
-  if ((pending.may_sleep || needs_live_thread(invoke)) && !pending.withdrawn &&
-      !pending.waiter->can_claim(invoke.id))
+  if ((pending.may_sleep || needs_live_thread(invoke)) && !pending.withdrawn && !may_leave(invoke))
     withdraw(invoke.id);
 }
 

@@ -256,6 +256,7 @@ class Caller final : public ShardClient {
   void on_asleep(CallId call, const Asleep& asleep);
   void on_probe(CallId call);
   void on_expired(CallId call, const Expired& expired);
+  bool may_leave(const Invoke& invoke);
   void check_after_wait(const Invoke& invoke);
   void answer_offers(CallId call);
   void answer(CallId call, const Offer& offer);

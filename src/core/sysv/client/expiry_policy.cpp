@@ -20,8 +20,7 @@ Duration ExpiryPolicy::cut_short(Duration life, Time alarm, Duration round_trip)
 }
 
 Expiry ExpiryPolicy::first(ShardId home, Time alarm) const {
-  return {clock_.wall() + homes_[home].lead,
-          cut_short(usual_life(home), alarm, std::max(usual_call_, homes_[home].last_call))};
+  return {now_at(home), cut_short(usual_life(home), alarm, std::max(usual_call_, homes_[home].last_call))};
 }
 
 // The home read its clock at some time between the call's sending and now.
@@ -35,8 +34,7 @@ Expiry ExpiryPolicy::next(ShardId home, const Expiry& last, const Expired& expir
 
 // A call counts for no more than its own life, so any number that are held up together count as one.
 void ExpiryPolicy::note_answer(ShardId home, const Expiry& expiry) {
-  const Duration taken =
-      std::clamp<Duration>(clock_.wall() + homes_[home].lead - expiry.sent, 1us, expiry.life);
+  const Duration taken = std::clamp<Duration>(now_at(home) - expiry.sent, 1us, expiry.life);
   homes_[home].last_call = taken;
   usual_call_ += (taken > usual_call_ ? usual_call_ : -usual_call_) / 8;
   usual_call_ = usual_call_ == Duration() ? taken : std::min(usual_call_, 2 * kSlack * taken);

@@ -14,6 +14,7 @@ class ExpiryPolicy {
  public:
   ExpiryPolicy(const Clock& clock, size_t shards) : clock_(clock), homes_(shards) {}
 
+  WallTime now_at(ShardId home) const { return clock_.wall() + homes_[home].lead; }
   Expiry first(ShardId home, Time alarm) const;
 
   // For a call that its home has given back. It gets longer each time, so that it arrives in the end.

@@ -92,6 +92,8 @@ int MessageQueue::reconfigure(const msqid_ds& wanted, const Credentials& who, co
     return EPERM;
   if (!set_permissions(header, wanted.msg_perm, context.now())) return EINVAL;
   capacity_ = static_cast<uint64_t>(int64_t{capacity});
+  note_change(context);
+  crowded_at_ = changed_at();
 
   for (const auto& [type, receiver] : std::vector(receivers_.begin(), receivers_.end())) {
     if (!permits(header, sleeper(receiver).call.subject.credentials, kRead))
@@ -154,12 +156,18 @@ ObjectStatus MessageQueue::status() const {
 void MessageQueue::send(Call call, const StepContext& context) {
   if (!context.step.admits(header.account())) return context.reply(call, -ENOMEM);
   const int error = impatience(call);
-  if (fits(held_ + load_of(call) + (error == 0 ? reserved_ : Load()))) {
+  if (load_of(call).bytes > longest_text_) {
+    longest_text_ = load_of(call).bytes;
+    if (received_.order != 0) crowded_at_ = changed_at();
+  }
+  const bool has_room = fits(held_ + load_of(call) + (error == 0 ? reserved_ : Load()));
+  if (has_room && (error != 0 || !was_on_its_way(call, crowded_at_))) {
     store(call, context);
     return answer(call, 0, {}, context);
   }
   if (error != 0) return context.reply(call, -int64_t{error});
-  line_up_sender(add_sleeper(std::move(call), context));
+  const Ticket sender = add_sleeper(std::move(call), context);
+  has_room&& available(sleeper(sender), context) ? offer_room(sender, context) : line_up_sender(sender);
 }
 
 void MessageQueue::receive(Call call, const StepContext& context) {
@@ -196,6 +204,7 @@ void MessageQueue::store(const Call& call, const StepContext& context) {
   free_.insert(send.type, message);
   held_ = held_ + Load::of(send.text);
   sent_ = {call.subject.pid, context.now(), message};
+  note_change(context);
   while (const std::optional<Ticket> receiver = first_receiver(send.type, context)) {
     if (deliver(*receiver, message, context)) return;
   }
@@ -241,7 +250,7 @@ std::optional<Ticket> MessageQueue::first_receiver(int64_t type, const StepConte
         first = at->second;
       } else {
         KS_PROBE("sysv: a message passes a receiver over");
-        waiting.note_turn(context.step.wall);
+        waiting.pass_over();
       }
     }
   }
@@ -334,6 +343,8 @@ void MessageQueue::commit(const std::deque<Delivery>::const_iterator& claimed, c
   const int32_t pid = delivery.is_handed_over() ? call.subject.tid : call.subject.pid;  // as on Linux
   const int64_t size = size_received(messages_.at(delivery.message).text, receive_of(call));
   if (receive_of(call).into_segment) context.spaces.transits().begin(header.space, call.from, call.id);
+  note_change(context);
+  if (!fits(held_ + Load{1, longest_text_})) crowded_at_ = changed_at();
   remove(delivery.message, {pid, context.now(), delivery.number});
   const Origin receiver = call.from;
   finish(delivery.receiver, size, {}, context);

@@ -80,9 +80,9 @@ class MessageQueue final : public WaitingRoom {
 
   Header header;
 
-  KS_FIELDS(static_cast<WaitingRoom&>(*this), header, capacity_, messages_.contents(), held_, offered_,
-            reserved_, waiting_, free_, in_doubt_, deliveries_, receivers_, reaches_, senders_, sender_sizes_,
-            woken_, owed_, last_return_, sent_, received_, copies_)
+  KS_FIELDS(static_cast<WaitingRoom&>(*this), header, capacity_, messages_.contents(), longest_text_,
+            crowded_at_, held_, offered_, reserved_, waiting_, free_, in_doubt_, deliveries_, receivers_,
+            reaches_, senders_, sender_sizes_, woken_, owed_, last_return_, sent_, received_, copies_)
 
  private:
   struct Message {
@@ -172,6 +172,8 @@ class MessageQueue final : public WaitingRoom {
   LastUse sent_;
   LastUse received_;
   std::map<SnapshotId, QueueCopy<Message>> copies_;
+  uint64_t longest_text_ = 0;  // that anyone has tried to send
+  WallTime crowded_at_;        // ever since, there has been room for that
 };
 
 }  // namespace keyspan::sysv

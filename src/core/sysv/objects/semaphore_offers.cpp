@@ -56,6 +56,8 @@ bool SemaphoreSet::commutes(const Call& call) const {
     return concerns_one_semaphore(*control) && log_of(static_cast<uint16_t>(control->number)) == nullptr;
   if (refusal(call) != 0) return false;
   const std::span<const SemOp> ops = ops_of(call);
+  // It becomes a sleeper, which only a spare take can do beside offers.
+  if (missed_sleep(call) && (ops.size() > 1 || !in_doubt(call))) return false;
   int64_t reach = 0;
   for (const SemOp& op : ops) reach += std::abs(op.change);
 

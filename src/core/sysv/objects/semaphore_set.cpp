@@ -54,7 +54,7 @@ void SemaphoreSet::apply_one(const Undo& undo, const StepContext& context) {
   if (!has_list(undo)) return;
   if (auto changed = semaphores_.apply_one(undo)) {
     otime_ = context.now();
-    wake_after(*changed, context);
+    wake_after_setting(*changed, context);
   }
 }
 
@@ -109,6 +109,17 @@ bool SemaphoreSet::would_succeed(const Call& semop) const {
   return true;
 }
 
+// The op at which a call that would now succeed might have slept; see was_on_its_way.
+std::optional<uint32_t> SemaphoreSet::missed_sleep(const Call& call) const {
+  const std::span<const SemOp> ops = ops_of(call);
+  if (call.interrupted == EAGAIN || !alters(ops)) return std::nullopt;
+  const auto waits = std::ranges::find_if(ops, [&](const SemOp& op) {
+    return op.change <= 0 && (op.flags & IPC_NOWAIT) == 0 && was_on_its_way(call, moves_.last_help_for(op));
+  });
+  if (waits == ops.end()) return std::nullopt;
+  return waits - ops.begin();
+}
+
 void SemaphoreSet::operate(Call call, const StepContext& context) {
   // Linux opens the list before any check, and a list's end sets sem_otime.
   if (std::ranges::any_of(ops_of(call), [](const SemOp& op) { return (op.flags & SEM_UNDO) != 0; })) {
@@ -124,16 +135,21 @@ void SemaphoreSet::operate(Call call, const StepContext& context) {
   const Semaphores::Attempt attempt = semaphores_.attempt(call);
   KS_CHECK(attempt.applied() || logs_.empty() || stands_apart(call));
   if (attempt.error != 0) return context.reply(call, -attempt.error);
-  if (attempt.blocked_at) {
+  const std::optional<uint32_t> blocked_at = attempt.applied() ? missed_sleep(call) : attempt.blocked_at;
+  if (attempt.applied() && alters(ops_of(call))) note_change(context);
+  if (blocked_at) {
+    if (attempt.applied()) semaphores_.revert(call);
     change_stakes(call, +1);
     groups_.add(ops_of(call));
     const Ticket ticket = add_sleeper(std::move(call), context);
     join_convoy(ticket);
-    line_up(ticket, *attempt.blocked_at);
+    line_up(ticket, *blocked_at);
     note_arrival(ticket, context);
+    if (attempt.applied() && try_sleeper(ticket, context)) wake_after(sleeper(ticket).call, context);
     return sleep_or_end(ticket, context);
   }
 
+  moves_.note(ops_of(call), context.step.wall);
   record(call, context);
   wake_after(call, context);
   reply_as_waker(call, 0, context);
@@ -157,7 +173,7 @@ int64_t SemaphoreSet::set_value(const Call& call, const Control& control, const 
   const uint16_t number = control.number;
   semaphores_.set(number, control.value, call.subject.pid);
   header.ctime = context.now();
-  wake_after({&number, 1}, context);
+  wake_after_setting({&number, 1}, context);
   return 0;
 }
 
@@ -171,7 +187,7 @@ int64_t SemaphoreSet::set_all(const Call& call, const Control& control, const St
   header.ctime = context.now();
   std::vector<uint16_t> all(size());
   std::iota(all.begin(), all.end(), 0);
-  wake_after(all, context);
+  wake_after_setting(all, context);
   return 0;
 }
 
@@ -298,6 +314,12 @@ void SemaphoreSet::wake_after(const Call& call, const StepContext& context) {
   wake(candidates, context);
 }
 
+void SemaphoreSet::wake_after_setting(std::span<const uint16_t> changed, const StepContext& context) {
+  note_change(context);
+  moves_.note(changed, context.step.wall);
+  wake_after(changed, context);
+}
+
 // After a change that is no semop, Linux tries the waits for several zeros if any semaphore is zero.
 void SemaphoreSet::wake_after(std::span<const uint16_t> changed, const StepContext& context) {
   if (lines_.empty()) return;
@@ -368,7 +390,7 @@ void SemaphoreSet::try_line(Line line, const StepContext& context) {
 bool SemaphoreSet::try_sleeper(Ticket ticket, const StepContext& context) {
   Sleeper& tried = sleeper(ticket);
   if (!available(tried, context)) {
-    tried.note_turn(context.step.wall);
+    tried.pass_over();
     leave_convoy(ticket);
     return false;
   }
@@ -382,6 +404,7 @@ bool SemaphoreSet::try_sleeper(Ticket ticket, const StepContext& context) {
   leave_convoy(ticket);
   step_out(ticket);
   const bool is_first = log_of(ops_of(tried.call).front().number) == nullptr;
+  if (attempt.applied()) moves_.note(ops_of(tried.call), context.step.wall);
   offer(ticket, attempt.error, context);
   if (is_first) probe_next(line, context);
   return attempt.applied();

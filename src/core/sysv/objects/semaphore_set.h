@@ -6,6 +6,7 @@
 
 #include "sysv/objects/convoys.h"
 #include "sysv/objects/semaphore_groups.h"
+#include "sysv/objects/semaphore_moves.h"
 #include "sysv/objects/semaphores.h"
 #include "sysv/objects/waiting_room.h"
 
@@ -87,8 +88,8 @@ class SemaphoreSet final : public WaitingRoom {
 
   Header header;
 
-  KS_FIELDS(static_cast<WaitingRoom&>(*this), header, semaphores_, otime_, waits_, lines_, wants_, convoys_,
-            stakes_, groups_, logs_, zero_offers_, unwoken_, counted_, owed_)
+  KS_FIELDS(static_cast<WaitingRoom&>(*this), header, semaphores_, otime_, moves_, waits_, lines_, wants_,
+            convoys_, stakes_, groups_, logs_, zero_offers_, unwoken_, counted_, owed_)
 
  private:
   // Sleepers stand in lines by what could let them finish, so that a change looks only at those it may help.
@@ -151,6 +152,7 @@ class SemaphoreSet final : public WaitingRoom {
   void answer(const Call& call, int64_t value, Bytes data, const StepContext& context) override;
 
   int refusal(const Call& call) const;
+  std::optional<uint32_t> missed_sleep(const Call& call) const;
   void operate(Call call, const StepContext& context);
   void read(const Call& call, const Control& control, const StepContext& context);
   int64_t set_value(const Call& call, const Control& control, const StepContext& context);
@@ -168,6 +170,7 @@ class SemaphoreSet final : public WaitingRoom {
   void change_stakes(const Call& call, int sign);
   void wake_after(const Call& call, const StepContext& context);
   void wake_after(std::span<const uint16_t> changed, const StepContext& context);
+  void wake_after_setting(std::span<const uint16_t> changed, const StepContext& context);
   void wake(Candidates& candidates, const StepContext& context);
   void stir(const Call& call, Candidates& candidates, const StepContext& context);
   void stir(uint16_t number, Candidates& candidates, const StepContext& context);
@@ -213,6 +216,7 @@ class SemaphoreSet final : public WaitingRoom {
 
   Semaphores semaphores_;
   int64_t otime_ = 0;
+  SemaphoreMoves moves_;
   absl::btree_map<Ticket, Wait> waits_;
   absl::btree_set<std::pair<Line, Ticket>> lines_;  // sleepers with no offer that follow no other
   absl::btree_set<std::pair<std::pair<uint16_t, int32_t>, Ticket>>

@@ -25,7 +25,7 @@ void WaitingRoom::update(const Origin& from, const Update& update, const StepCon
         KS_PROBE("sysv: a claim comes too late");
         return;
       }
-      if (update.dead_for && !was_served_alive(asked, *update.dead_for, context.step.wall))
+      if (update.death && !was_served_alive(asked, *update.death, context.step.wall))
         return withdraw(ticket, context);
       asked.stage = Stage::Claimed;
       return on_claim(ticket, context);
@@ -53,10 +53,10 @@ void WaitingRoom::update(const Origin& from, const Update& update, const StepCon
   }
 }
 
-// The claim's trip makes the death seem later, so a sleeper keeps what was surely its own. It takes the wall
-// clock, since the head may have moved meanwhile. Only then does it matter whether two clocks agree.
-bool WaitingRoom::was_served_alive(const Sleeper& sleeper, Duration dead_for, WallTime now) {
-  return sleeper.served_at && *sleeper.served_at <= now - dead_for;
+// A slow claim makes the death seem later by one measure, and a clock that is ahead by the other. The earlier
+// date errs towards leaving a message.
+bool WaitingRoom::was_served_alive(const Sleeper& sleeper, const Death& death, WallTime now) {
+  return sleeper.served_at <= std::min(now - death.ago, death.at);
 }
 
 void WaitingRoom::withdraw(Ticket ticket, const StepContext& context) {
@@ -68,13 +68,11 @@ void WaitingRoom::withdraw(Ticket ticket, const StepContext& context) {
 // Nobody can post during a failover, so the sleeper gets that time again. With no suspect, the new epoch is
 // from a planned move, or from a failover that ended a lease ago.
 void WaitingRoom::time_out(Ticket ticket, const StepContext& context) {
-  constexpr Duration kFailover = 1s;
   Sleeper& late = sleeper(ticket);
   const Epoch epoch = context.step.moment.epoch;
   if (std::exchange(late.sleep_epoch, epoch) != epoch && !context.suspects.empty())
-    return context.tell(
-        late.call.from, late.call.id,
-        Asleep{late.sleep, std::min(*std::get<Operate>(late.call.request).timeout, kFailover)});
+    return context.tell(late.call.from, late.call.id,
+                        Asleep{late.sleep, *std::get<Operate>(late.call.request).timeout});
   if (late.call.interrupted == 0) late.call.interrupted = EAGAIN;
   sleep_or_end(ticket, context);
 }
@@ -232,13 +230,15 @@ Ticket WaitingRoom::add_sleeper(Call call, const StepContext& context) {
   const Ticket ticket = next_ticket();
   tickets_[{call.from, call.id}] = ticket;
   sleepers_.emplace_hint(sleepers_.end(), ticket, Sleeper{std::move(call), context.now(), Stage::Asleep, {}});
+  sleeper(ticket).served_at = context.step.wall;
   return ticket;
 }
 
 void WaitingRoom::make_offer(Sleeper& sleeper, Firmness firmness, const StepContext& context, Bytes message) {
   const bool firm = firmness == Firmness::Firm;
   sleeper.stage = Stage::Offered;
-  sleeper.note_turn(context.step.wall);
+  sleeper.sleep = 0;
+  sleeper.served_at = std::max(sleeper.served_at, changed_at_);
   sleeper.offer = {
       {context.step.map_version, next_ticket()}, firm, sleeper.counted, firmness == Firmness::Assured};
   Offer sent = sleeper.offer;
@@ -287,14 +287,15 @@ void WaitingRoom::sleep_or_end(Ticket ticket, const StepContext& context) {
   const Call& call = waiting.call;
   const auto* operate = std::get_if<Operate>(&call.request);
   if (waiting.stage == Stage::Gone) return finish(ticket, -int64_t{call.interrupted}, {}, context);
-  if (!available(waiting, context)) return;
-  waiting.served_at.reset();
+  if (!available(waiting, context)) return waiting.sleep == 0 ? waiting.pass_over() : void();
   if (call.interrupted != 0) {
     leaving_.insert(ticket);
   } else if (operate != nullptr && operate->timeout && waiting.sleep == 0) {
     waiting.sleep = next_ticket();
     waiting.sleep_epoch = context.step.moment.epoch;
-    context.tell(call.from, call.id, Asleep{waiting.sleep, *operate->timeout});
+    context.tell(
+        call.from, call.id,
+        Asleep{waiting.sleep, std::exchange(waiting.is_owed_time, false) ? *operate->timeout : Duration()});
   }
 }
 

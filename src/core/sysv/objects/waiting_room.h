@@ -34,7 +34,7 @@ class WaitingRoom {
   std::vector<Origin> nodes_with_parked_calls() const;
   void visit_calls(CallVisitor visit) const;
 
-  KS_FIELDS(sleepers_, tickets_, leaving_, last_ticket_)
+  KS_FIELDS(sleepers_, tickets_, leaving_, changed_at_, last_ticket_)
 
  protected:
   // A paused sleeper's node is frozen. One that is gone has been withdrawn, or its node expelled.
@@ -57,15 +57,16 @@ class WaitingRoom {
     Epoch sleep_epoch = 0;
     std::optional<Moment> alive_at;  // its node's latest word, if it came when the sleeper was next in line
     std::optional<Moment> probed_at;
-    std::optional<WallTime> served_at;  // its first offer or passing over, since it was last in line
+    WallTime served_at;        // by then it had arrived, and all that it is offered was there
+    bool is_owed_time = true;  // it has not slept since it arrived or was passed over
 
-    void note_turn(WallTime now) {
+    void pass_over() {
       sleep = 0;
-      served_at = served_at.value_or(now);
+      is_owed_time = true;
     }
     bool has_offer() const { return stage == Stage::Offered || stage == Stage::Claimed; }
     KS_FIELDS(call, since, stage, offer, message, counted, seen, sleep, sleep_epoch, alive_at, probed_at,
-              served_at)
+              served_at, is_owed_time)
   };
 
   ~WaitingRoom() = default;
@@ -110,6 +111,16 @@ class WaitingRoom {
   static bool available(const Sleeper& sleeper, const StepContext& context);
   static SleeperStatus status_of(const Sleeper& sleeper, Awaited awaited, int64_t which, int32_t last_pid);
 
+  // For whatever might let a blocked call finish.
+  void note_change(const StepContext& context) { changed_at_ = context.step.wall; }
+  WallTime changed_at() const { return changed_at_; }
+
+  // On Linux such a call might have slept until then, and a signal might have ended it first. So it gets an
+  // offer, like a sleeper. Its node then looks at the thread after that change, and sees any earlier signal.
+  static bool was_on_its_way(const Call& call, WallTime change) {
+    return call.expiry && call.expiry->sent < change;
+  }
+
   Ticket add_sleeper(Call call, const StepContext& context);
   Sleeper remove_sleeper(Ticket ticket);
   void make_offer(Sleeper& sleeper, Firmness firmness, const StepContext& context, Bytes message = {});
@@ -128,7 +139,7 @@ class WaitingRoom {
 
   static bool is_reachable(const Sleeper& sleeper, const StepContext& context);
   std::vector<Ticket> tickets_of(const Origin& origin) const;
-  static bool was_served_alive(const Sleeper& sleeper, Duration dead_for, WallTime now);
+  static bool was_served_alive(const Sleeper& sleeper, const Death& death, WallTime now);
   void withdraw(Ticket ticket, const StepContext& context);
   void time_out(Ticket ticket, const StepContext& context);
   void take_firm_offers(const Origin& origin, const StepContext& context);
@@ -139,6 +150,7 @@ class WaitingRoom {
   std::map<Ticket, Sleeper> sleepers_;
   absl::btree_map<std::pair<Origin, CallId>, Ticket> tickets_;
   absl::btree_set<Ticket> leaving_;  // interrupted
+  WallTime changed_at_;
   Ticket last_ticket_ = 0;
 };
 

@@ -98,6 +98,29 @@ TEST_F(LateAnswers, ATimeOutStartsAgainIfItsCallWasPassedOver) {
   EXPECT_EQ(taker.value(), 0);
 }
 
+TEST_F(LateAnswers, ALongTimeOutKeepsItsEndThoughItsCallWasPassedOver) {
+  const Thread& taker = c.call(1, Operate{set, {{0, -1, 0}}, 6s});
+  pass(4s);
+  c.set_standing(1, Standing::Suspected);
+  for (const int16_t change : {+1, -1}) EXPECT_EQ(semop(0, change).value(), 0);
+  c.set_standing(1, Standing::Trusted);
+  c.settle();
+  pass(1999ms);
+  EXPECT_FALSE(taker.result);
+  pass(1ms);
+  EXPECT_EQ(taker.value(), -EAGAIN);
+}
+
+TEST_F(LateAnswers, AnothersLapseLengthensNoTimeOut) {
+  c.call(2, Operate{set, {{1, -1, 0}, {0, +1, 0}}}).handler_due = true;
+  const Thread& taker = timed_take();
+  pass(99ms);
+  semop(0, +1, 0, 1);
+  EXPECT_FALSE(taker.result);
+  pass(1ms);
+  EXPECT_EQ(taker.value(), -EAGAIN);
+}
+
 TEST_F(LateAnswers, OnlyAFailoverLengthensATimeOut) {
   for (const bool fails_over : {false, true}) {
     const Thread& taker = timed_take();

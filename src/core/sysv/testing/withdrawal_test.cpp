@@ -297,18 +297,18 @@ TEST_F(Expiries, ADelayedCallTakesWhatCameLaterOnlyIfNoHandlerIsDue) {
   }
 }
 
-TEST_F(Expiries, ACallOutlivesItsAlarmByOnlyARoundTrip) {
+TEST_F(Expiries, ACallLeavesALaterPostThoughItHasNotExpired) {
   for (const Duration alarm : {100us, 5000us}) {
     TestCluster::Node& node = c.node(1);
     Thread& thread = c.spawn(1);
     node.silent = true;
     node.caller.call(thread.subject, Operate{set, {{0, -1, 0}}}, thread, node.clock.now() + alarm);
     c.pass(1ms);
-    thread.handler_due = true;  // only a call that expires finds that out
+    thread.handler_due = true;
     semop(0, +1);
     node.silent = false;
     c.settle();
-    EXPECT_EQ(thread.result.value().restarts, alarm < 1ms);
+    EXPECT_TRUE(thread.result.value().restarts);
   }
 }
 

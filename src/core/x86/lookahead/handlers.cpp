@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "x86/lookahead/guard_mark.h"
 #include "x86/lookahead/objects.h"
 
 namespace keyspan::x86::ahead {
@@ -32,7 +33,7 @@ class Survey {
       : view_(view), fs_base_(fs_base), stored_(stored) {}
 
   HandlerEffects run(const std::vector<uint64_t>& handlers) {
-    for (const uint64_t handler : handlers) pending_.push_back({handler});
+    for (const uint64_t handler : handlers) pending_.push_back({without_guard(handler)});
     for (int left = kMostInstructions; !pending_.empty() && left > 0; pending_.pop_front()) {
       const Way way = pending_.front();
       if (seen_.insert(way).second) visit(*view_.op_at(way.rip), way), --left;
@@ -53,6 +54,14 @@ class Survey {
 
     auto operator<=>(const Way&) const = default;
   };
+
+  uint64_t without_guard(uint64_t handler) {
+    const Op& first = *view_.op_at(handler);
+    if (first.what != Do::Nothing || first.length != 7 || view_.original(handler + 3, 4).now != kGuardMark)
+      return handler;
+    const Op& load = *view_.op_at(handler + 7);
+    return load.what == Do::Move && is_static(load) ? view_.original(load.displacement, 8).now : handler;
+  }
 
   void visit(Op& op, Way way) {
     if (!view_.is_current(op) || op.what == Do::Refuse) return void(effects_.are_obscure = true);

@@ -7,6 +7,7 @@
 #include "shim/runtime/agent.h"
 #include "shim/runtime/own_memory.h"
 #include "shim/signals/due_signals.h"
+#include "shim/signals/late_timers.h"
 
 namespace keyspan::shim {
 namespace {
@@ -15,9 +16,6 @@ using programs::Frame;
 using programs::kLargestOutput;
 using programs::Op;
 using programs::Output;
-
-// On Linux a thread uses no processor time while it sleeps, so the shim's own must end no sleep.
-constexpr SignalSet kForProcessorTime = signal_bit(SIGPROF) | signal_bit(SIGVTALRM) | signal_bit(SIGXCPU);
 
 // The call's effect is unknown, so no answer would be right.
 [[noreturn]] void die_in_call() {
@@ -45,6 +43,22 @@ constexpr SignalSet kForProcessorTime = signal_bit(SIGPROF) | signal_bit(SIGVTAL
   return result;
 }
 
+// See programs::kCatchTimers.
+long call_ioctl(int file, uint32_t command, uintptr_t output) {
+  long result = SYS_ioctl;
+  register uint64_t mark asm("r10") = programs::kCatchTimers;
+  register SignalSet mask asm("r8") = 0;
+  asm volatile("syscall"
+               : "+a"(result), "+r"(mark), "+r"(mask)
+               : "D"(long{file}), "S"(long{command}), "d"(output)
+               : "rcx", "r11", "memory");
+  if (mark != 0) return result;
+  const SignalSet program_mask = mask;
+  put_off_pending_timer();
+  change_mask(SIG_SETMASK, program_mask);
+  return result;
+}
+
 }  // namespace
 
 Seat* Exchange::begin() {
@@ -55,6 +69,8 @@ Seat* Exchange::begin() {
       if (prepare()) continue;
       return nullptr;
     }
+    seat->slot->fired = {};
+    handlers_run_ = seat->handlers_run;
     ticket_ = seat->last_ticket = seat->last_ticket % UINT8_MAX + 1;
     seat->slot->ticket.store(ticket_, std::memory_order_relaxed);
     std::atomic_signal_fence(std::memory_order_seq_cst);
@@ -69,12 +85,16 @@ void Exchange::note_due_handler(SignalSet own_mask) {
   handled_ |= intent_.began != 0 && is_handler_due(program_mask | kForProcessorTime);
 }
 
-// Among threads, a blocked signal would go to another, so there only the rare wait for the listing is
-// covered.
+// Among threads, a blocked signal would go to another. So there the handler runs, and its guard tells.
 bool Exchange::read(uintptr_t address, void* to, size_t size) {
   const bool blocks =
       visit_ == nullptr && (lacks_listing() || (touches_segment(address, size) && is_single_threaded()));
-  if (!blocks) return OwnMemory().read(address, to, size);
+  if (!blocks) {
+    const bool is_read = OwnMemory().read(address, to, size);
+    const Seat* seat = visit_ == nullptr && touches_segment(address, size) ? own_seat() : nullptr;
+    handled_ |= seat != nullptr && seat->handlers_run != handlers_run_;
+    return is_read;
+  }
   const SignalsBlocked blocked{SignalsBlocked::OnlyHandled()};
   has_segments();  // fetches the listing
   const bool is_read = OwnMemory().read(address, to, size);
@@ -94,6 +114,10 @@ bool Exchange::read(uintptr_t address, void* to, size_t size) {
 
 // After the ioctl the slot may be gone, since a handler may have forked.
 std::optional<long> Exchange::submit(Seat& seat, Frame frame, Output output) {
+  if (const auto was_handled = programs::may_sleep(frame.op) ? await_late_timer(seat) : std::nullopt) {
+    const bool yields = visit_ != nullptr ? is_handler_due(visit_->signal_mask) : *was_handled;
+    return on_answer(yields ? programs::kHandleFirst : programs::kResubmit, output);
+  }
   if (programs::gives_outcome(frame.op)) output = {reinterpret_cast<uintptr_t>(&outcome_), sizeof(outcome_)};
   const bool sleeps_in_visit = visit_ != nullptr && programs::may_sleep(frame.op);
   frame.handled = handled_ || signal_was_first_;
@@ -103,7 +127,8 @@ std::optional<long> Exchange::submit(Seat& seat, Frame frame, Output output) {
   const uint32_t command = programs::ioctl_command(ticket_, std::min(output.size, kLargestOutput));
   const long returned = sleeps_in_visit
                             ? raw(kLeaveCall, file_, command, kOnlyToCall, output.address, !has_waited_)
-                            : raw(SYS_ioctl, file_, command, output.address);
+                            : call_ioctl(file_, command, output.address);
+  if (sleeps_in_visit) put_off_pending_timer();
   has_waited_ = true;
   if (sleeps_in_visit && returned == -EAGAIN) {
     note_due_handler(0);

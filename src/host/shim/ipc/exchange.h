@@ -55,6 +55,7 @@ class Exchange {
   std::optional<BorrowedCallFile> borrowed_;
   int file_ = -1;
   programs::Ticket ticket_ = 0;
+  uint32_t handlers_run_ = 0;  // as in Seat, when the ticket was taken
   programs::Outcome outcome_;
   bool handled_;                   // as in Frame
   bool has_waited_ = false;        // for the agent

@@ -17,8 +17,11 @@ struct Seat {
   ExitWord exit_word;
   bool was_turned_away;  // when it last asked for a slot, and not for a shortage
   programs::Ticket last_ticket;
-  int32_t last_set;        // that a semget has given
-  uint32_t last_set_size;  // as that asked for
+  int32_t last_set;                    // that a semget has given
+  uint32_t last_set_size;              // as that asked for
+  int32_t late_timer;                  // see signals/late_timers.h
+  int64_t late_timer_due;              // by then; 0 for none
+  std::atomic<uint32_t> handlers_run;  // on top of the shim, for signals that end a sleep
 };
 
 // A System V call cannot do without the agent. kill and wait can, for instance after chroot.

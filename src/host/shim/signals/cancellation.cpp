@@ -6,6 +6,8 @@
 #include <pthread.h>
 #include <ucontext.h>
 
+#include <cstring>
+
 #include "shim/ipc/seat.h"
 #include "shim/runtime/next.h"
 #include "shim/runtime/own_code.h"
@@ -19,8 +21,6 @@ using Stage = CancellationPoint::Stage;
 constexpr int kCancelSignal = __SIGRTMIN;
 
 KS_NEXT(pthread_cancel, int(pthread_t))
-KS_NEXT(pthread_create, int(pthread_t*, const pthread_attr_t*, void* (*)(void*), void*))
-KS_NEXT(pthread_join, int(pthread_t, void**))
 
 constinit thread_local std::atomic<Stage> stage = Stage::Outside;
 constinit std::atomic<uintptr_t> libcs_handler = 0;
@@ -36,28 +36,18 @@ void guard(int signal, siginfo_t* info, ucontext_t* context) {
   reinterpret_cast<decltype(&guard)>(libcs_handler.load())(signal, info, context);
 }
 
-void* pass_through(void* mutex) {
-  pthread_mutex_lock(static_cast<pthread_mutex_t*>(mutex));
-  pthread_mutex_unlock(static_cast<pthread_mutex_t*>(mutex));
-  return nullptr;
-}
-
-// From 2.34, glibc sets its handler only in the first pthread_cancel. So that one is aimed at a spare thread.
-void make_libc_set_handler() {
-  sigset_t all;
-  sigset_t before;
-  sigfillset(&all);
+// From 2.34, glibc sets its handler only in the first pthread_cancel. So that one is aimed at a copy of this
+// thread's descriptor, whose size glibc publishes for debuggers. With cancellation disabled it only marks the
+// copy.
+[[gnu::noinline]] void make_libc_set_handler() {
+  const auto* size = reinterpret_cast<const uint32_t*>(
+      LoadedObject::find("_thread_db_sizeof_pthread", LoadedObject::Among::ThoseAfterTheShim));
+  if (size == nullptr) return;
+  void* copy = __builtin_alloca_with_align(*size, 512);
   int state = 0;
   pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &state);
-  pthread_mutex_t gate = PTHREAD_MUTEX_INITIALIZER;
-  pthread_mutex_lock(&gate);
-  pthread_t spare{};
-  sigprocmask(SIG_BLOCK, &all, &before);
-  const bool started = next_pthread_create.get()(&spare, nullptr, pass_through, &gate) == 0;
-  sigprocmask(SIG_SETMASK, &before, nullptr);
-  if (started) next_pthread_cancel.get()(spare);
-  pthread_mutex_unlock(&gate);
-  if (started) next_pthread_join.get()(spare, nullptr);
+  std::memcpy(copy, reinterpret_cast<const void*>(pthread_self()), *size);
+  next_pthread_cancel.get()(reinterpret_cast<pthread_t>(copy));
   pthread_setcancelstate(state, nullptr);
 }
 

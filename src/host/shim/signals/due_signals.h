@@ -4,6 +4,9 @@
 
 namespace keyspan::shim {
 
+// On Linux a thread uses no processor time while it sleeps, so the shim's own must end no sleep.
+constexpr SignalSet kForProcessorTime = signal_bit(SIGPROF) | signal_bit(SIGVTALRM) | signal_bit(SIGXCPU);
+
 // For a thread that has blocked more than `program_mask`: whether Linux would have given it a signal that has
 // a handler. One for the whole process becomes its own, so no other thread can take it.
 bool is_handler_due(SignalSet program_mask);

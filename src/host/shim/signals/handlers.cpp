@@ -1,6 +1,6 @@
-// A call of several steps, such as shmat, blocks only signals that have a handler, and another thread may set
-// one meanwhile. So a handler that is set among threads gets a guard, which holds its signal back until the
-// call is over. The program sees only its own handlers.
+// Handlers get a guard, which the program does not see. It tells a call that a handler has interrupted it,
+// and puts off late timers. And a call of several steps, such as shmat, blocks only signals that have a
+// handler. If another thread sets one meanwhile, its guard holds the signal back until the call is over.
 
 #include <ucontext.h>
 
@@ -9,8 +9,13 @@
 #include <utility>
 
 #include "shim/process/process.h"
+#include "shim/runtime/bad_pointers.h"
 #include "shim/runtime/next.h"
+#include "shim/runtime/own_code.h"
+#include "shim/signals/due_signals.h"
+#include "shim/signals/late_timers.h"
 #include "shim/signals/signals_blocked.h"
+#include "x86/lookahead/guard_mark.h"
 
 namespace keyspan::shim {
 namespace {
@@ -29,50 +34,83 @@ KS_NEXT(sigset, Setter)
 
 // A guard stands for one handler for good, so one that libc has saved and puts back is still right.
 constexpr size_t kGuards = 64;
-constinit std::array<std::atomic<Handler>, kGuards> guarded{};
+constexpr size_t kGuardSize = 32;
+[[gnu::used]] constinit std::array<std::atomic<Handler>, kGuards> guarded asm("keyspan_guarded"){};
 
 // These cannot be put off.
 constexpr SignalSet kFaults = signal_bit(SIGILL) | signal_bit(SIGTRAP) | signal_bit(SIGABRT) |
                               signal_bit(SIGBUS) | signal_bit(SIGFPE) | signal_bit(SIGSEGV) |
                               signal_bit(SIGSYS);
 
-// Leaves the signal pending, as if the call had blocked it.
-[[gnu::noinline]] void put_off(int signal, const siginfo_t* info, SignalSet& calls_mask, Handler guard) {
-  change_mask(SIG_BLOCK, signal_bit(signal));
-  calls_mask |= signal_bit(signal);
+// Fortran gives these its handler for faults, and proofs know that one by its address.
+constexpr SignalSet kCrashes = signal_bit(SIGQUIT) | signal_bit(SIGXCPU) | signal_bit(SIGXFSZ);
+
+// For a signal that is to come again. Returns its action's flags.
+uint64_t undo_reset(int signal, Handler guard) {
   SignalAction action = SignalAction::of(signal);
   if (action.is_default() && (action.flags & SA_RESETHAND) != 0) {
     action.handler = guard;
     raw(SYS_rt_sigaction, signal, &action, nullptr, sizeof(SignalSet));
   }
-  if ((action.flags & SA_SIGINFO) != 0 && info->si_signo == signal) return put_back(*info);
-  raw(SYS_tkill, raw(SYS_gettid), signal);
+  return action.flags;
+}
+
+// True if the handler must not run now. It takes no stack from one that does.
+[[gnu::noinline]] bool put_off(int signal, const siginfo_t* info, ucontext_t& context, Handler guard) {
+  if (SignalSet& mask = context.uc_sigmask.__val[0]; is_left_open(signal, mask)) {
+    change_mask(SIG_BLOCK, signal_bit(signal));
+    mask |= signal_bit(signal);
+    const bool has_info = (undo_reset(signal, guard) & SA_SIGINFO) != 0 && info->si_signo == signal;
+    has_info ? put_back(*info) : void(raw(SYS_tkill, raw(SYS_gettid), signal));
+    return true;
+  }
+  Seat* seat = touches_own_code(context.uc_mcontext.gregs[REG_RIP], 1) && !may_have_own_filter() ? own_seat()
+                                                                                                 : nullptr;
+  if (seat == nullptr) return false;
+  if (put_off_timer(*seat, signal)) {
+    undo_reset(signal, guard);
+    return true;
+  }
+  if ((signal_bit(signal) & kForProcessorTime) == 0) ++seat->handlers_run;
+  return false;
 }
 
 // The kernel passes a context to every handler, but fills in `info` only for SA_SIGINFO. A program that has
 // learnt of a guard from the kernel may call it with anything.
-template <size_t Index>
-void guard(int signal, siginfo_t* info, ucontext_t* context) {
-  const auto frame = reinterpret_cast<uintptr_t>(__builtin_dwarf_cfa());
-  if (reinterpret_cast<uintptr_t>(context) == frame) {
-    SignalSet& mask = context->uc_sigmask.__val[0];
-    if (is_left_open(signal, mask))
-      return put_off(signal, info, mask, reinterpret_cast<Handler>(&guard<Index>));
-  }
-  reinterpret_cast<decltype(&guard<Index>)>(guarded[Index].load())(signal, info, context);
+extern "C" [[gnu::used]] void keyspan_guard(int signal, siginfo_t* info, ucontext_t* context,
+                                            void (*handler)(int, siginfo_t*, ucontext_t*), Handler guard) {
+  if (context != __builtin_dwarf_cfa() || !put_off(signal, info, *context, guard))
+    handler(signal, info, context);
 }
 
-constexpr auto kAllGuards = []<size_t... Index>(std::index_sequence<Index...>) {
-  return std::array{&guard<Index>...};
-}(std::make_index_sequence<kGuards>());
+// Each guard adds its handler and its own address to the arguments.
+static_assert(kGuards == 64 && kGuardSize == 32 && x86::ahead::kGuardMark == 0x4B53'4752);
+asm(R"(
+  .pushsection .text.keyspan_guards, "ax"
+  .balign 32
+keyspan_guards:
+  .cfi_startproc
+  .set .Lplace, 0
+  .rept 64
+1:nopl 0x4B534752(%rax)
+  mov keyspan_guarded + .Lplace(%rip), %rcx
+  lea 1b(%rip), %r8
+  jmp keyspan_guard
+  .balign 32
+  .set .Lplace, .Lplace + 8
+  .endr
+  .cfi_endproc
+  .popsection
+)");
+extern "C" [[gnu::visibility("hidden")]] void keyspan_guards();
 
-Handler guard_at(size_t index) { return reinterpret_cast<Handler>(kAllGuards[index]); }
+Handler guard_at(size_t index) { return reinterpret_cast<Handler>(&keyspan_guards) + index * kGuardSize; }
 
 Handler with_guard(int signal, Handler handler) {
   const bool is_function =
       handler > reinterpret_cast<Handler>(SIG_HOLD) && handler != reinterpret_cast<Handler>(SIG_ERR);
   if (!is_function || signal < 1 || signal >= NSIG || (signal_bit(signal) & kFaults) != 0 ||
-      !may_have_threads())
+      ((signal_bit(signal) & kCrashes) != 0 && !may_have_threads()))
     return handler;
   for (size_t index = 0; index < kGuards; ++index) {
     Handler held = 0;

@@ -1,0 +1,26 @@
+#pragma once
+
+// Programs bound a call by a timer whose handler jumps or exits. If that fires after the call has taken
+// effect, the result is lost. On Linux that gap is an instant, but here it is a round trip, or a whole
+// failover.
+//
+// A timer may always be late. So a one-shot timer's signal is then taken back, and the timer is set again for
+// a moment later. The call returns, and the program can cancel the timer as usual.
+
+#include <optional>
+
+#include "shim/ipc/seat.h"
+
+namespace keyspan::shim {
+
+// For a signal that has interrupted the shim. True if it will come again, and must not be handled now.
+bool put_off_timer(Seat& seat, int signal);
+
+// The same for one that is pending, after a call that returned with all signals blocked.
+void put_off_pending_timer();
+
+// Before a call, or a series of them could put a timer off for ever. Sleeps until the timer that was put off
+// has fired, if it is still set. Empty if not, and otherwise whether a handler has run.
+std::optional<bool> await_late_timer(Seat& seat);
+
+}  // namespace keyspan::shim

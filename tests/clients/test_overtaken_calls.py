@@ -1,0 +1,103 @@
+"""Timers, signals and deaths that come while a call is on a slow path."""
+
+import signal
+import time
+
+import pytest
+from localcluster import BIN
+from support import configured
+from test_ends import VICTIM, taking, world  # noqa: F401 (a fixture)
+from test_held_calls import await_hold, cut_off_in
+from weather import Weather
+
+CALLER = BIN.parent / "tests/clients/timed-caller"
+
+
+@pytest.fixture
+def machines(tmp_path):
+    with configured(tmp_path, 4, "lease_ms = 10000\n") as cluster:
+        yield cluster
+
+
+def sending_late(world, milliseconds):
+    return Weather(world.machines, "--delay-ms", milliseconds, source=f"127.1.0.{100 + VICTIM}")
+
+
+@pytest.mark.parametrize("linking", ["", "-static"])
+def test_a_call_that_has_taken_effect_returns_before_its_timer_fires(world, linking):
+    queue, counter = world.make("libc.msgget({key}, 0o1600)"), world.set(0)
+    world.observer(f"[msgsnd({queue}) for _ in range(9)]")
+    total = f"queued({queue}) + semctl({counter}, GETVAL)"
+    with sending_late(world, 40):
+        for call, id, milliseconds in ("receive", queue, 20), ("receive", queue, 60), ("send", queue, 60), ("post", counter, 30):
+            for timer in "alarm", "posix":
+                before = world.observer(total)
+                returned = int(world.machines.run(VICTIM, [f"{CALLER}{linking}", call, timer, id, milliseconds]).stdout)
+                assert abs(world.observer(total) - before) == returned, (call, timer, milliseconds)
+        assert world.machines.run(VICTIM, [f"{CALLER}{linking}", "loop", "alarm", counter, 30], timeout=20).stdout == "0\n"
+
+
+@pytest.mark.parametrize("number", [signal.SIGUSR1, signal.SIGKILL], ids=["handled", "fatal"])
+@pytest.mark.parametrize("kind", ["value", "room"])
+def test_a_signalled_call_leaves_what_comes_later_on_a_slow_network(world, kind, number):
+    take, give, left = taking(world, "value")
+    if kind == "room":
+        id = world.make("libc.msgget({key}, 0o1600)")
+        take, give, left = f"msgsnd({id}, 1, 8192)", f"msgrcv({id}) - 8192", f"queued({id}) - 1"
+        world.observer(f"{take}, {take}")
+    world.victim(f"leave_on({int(signal.SIGUSR1)})")
+    with sending_late(world, 60):
+        for _ in range(3):  # so that its node expects calls to be slow
+            world.victim(f"{give}, {take}")
+        world.victim.begin(take)
+        world.victim.await_call()
+        world.machines.ask_agent(VICTIM, "activity")
+        world.victim.signal(number)
+        time.sleep(0.02)  # on Linux too, the thread must have run
+        assert (world.observer(give), world.victim.result()) == (0, "ended")
+    assert world.observer(left) == 0
+
+
+@pytest.mark.parametrize("kind", ["message", "value"])
+@pytest.mark.parametrize("fault", ["sends late", "stalls"])
+def test_a_sleeper_that_has_just_died_takes_nothing(world, kind, fault):
+    take, give, left = taking(world, kind)
+    world.victim.begin(take)
+    world.settle(world.victim)
+    with sending_late(world, 150) if fault == "sends late" else world.slow(0.15, ("pause", VICTIM), ("resume", VICTIM)):
+        world.victim.kill_unseen()
+        time.sleep(0.03)
+        world.observer(give)
+    assert (world.victim.result(), world.observer(left)) == ("ended", 0)
+
+
+@pytest.mark.parametrize("kind", ["message", "value"])
+@pytest.mark.parametrize("past", ["on its way", "passed over"])
+def test_a_caller_that_died_in_a_cut_takes_nothing(world, kind, past):
+    take, give, left = taking(world, kind)
+    try:
+        if past == "on its way":
+            cut_off_in(world, take)
+        else:
+            world.victim.begin(take)
+            world.settle(world.victim)
+            world.machines.drill("cut", VICTIM)
+            assert world.observer(give) == world.observer(left) == 0
+        world.victim.signal(signal.SIGKILL)
+        await_hold(world.victim)
+        assert world.observer(give) == 0
+    finally:
+        world.machines.drill("heal")
+    assert (world.victim.result(), world.observer(left)) == ("ended", 0)
+
+
+def test_a_counted_sleeper_takes_nothing_after_its_handler(world):
+    id = world.set(0)
+    world.victim(f"libc.signal({int(signal.SIGUSR1)}, libc.getpid)")
+    world.victim.begin(f"semop({id}, (0, -1, 0))")
+    world.count(id)
+    with world.slow(0.2, ("pause", VICTIM), ("resume", VICTIM)):
+        world.victim.signal(signal.SIGUSR1)
+        time.sleep(0.03)
+        world.observer.begin(f"semop({id}, (0, 1, 0))")
+    assert (world.victim.result(), world.observer.result(), world.observer(f"semctl({id}, GETVAL)")) == ("EINTR", 0, 1)

@@ -1,0 +1,50 @@
+// timed_caller CALL TIMER ID MILLISECONDS: bounds a call by a timer whose handler jumps, and prints 1 if it
+// returned. CALL is receive, send, post, or loop, which posts until the jump. TIMER is alarm or posix.
+#include <pthread.h>
+#include <setjmp.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/msg.h>
+#include <sys/sem.h>
+#include <time.h>
+#include <unistd.h>
+
+static sigjmp_buf out;
+static volatile int returned;
+static timer_t timer;
+
+static void jump(int number) { siglongjmp(out, number); }
+
+static void set_timer(char kind, long milliseconds) {
+  if (kind == 'a') ualarm(milliseconds * 1000, 0);
+  if (kind == 'p')
+    timer_settime(timer, 0, &(struct itimerspec){.it_value = {0, milliseconds * 1000000}}, NULL);
+}
+
+static long call(char kind, int id) {
+  long message[2] = {1};
+  if (kind == 'r') return msgrcv(id, message, sizeof(long), 0, 0);
+  return kind == 's' ? msgsnd(id, message, 4, 0) : semop(id, &(struct sembuf){0, 1, 0}, 1);
+}
+
+static void* idle(void* unused) {
+  while (pause() < 0) continue;
+  return unused;
+}
+
+int main(int count, char** words) {
+  if (count != 5) return 2;
+  const int id = atoi(words[3]);
+  sigaction(SIGALRM, &(struct sigaction){.sa_handler = jump, .sa_flags = SA_RESETHAND}, NULL);
+  if (*words[2] == 'p') timer_create(CLOCK_MONOTONIC, NULL, &timer);
+  if (*words[1] == 's') pthread_create(&(pthread_t){0}, NULL, idle, NULL);  // so the tracer makes the call
+  call(*words[1], 0x7fff0000);
+  if (sigsetjmp(out, 1) == 0) {
+    set_timer(*words[2], atoi(words[4]));
+    while (*words[1] == 'l') call('p', id);
+    returned = call(*words[1], id) >= 0;
+    set_timer(*words[2], 0);
+  }
+  printf("%d\n", returned);
+}
