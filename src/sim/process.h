@@ -94,6 +94,7 @@ class Process final : sysv::Waiter {
   void try_access(pages::Fault fault, Pending<char*>::Done done);
 
   void on_result(sysv::CallId call, sysv::Result result) override;
+  bool is_running(sysv::CallId /*call*/) override { return alive(); }
   bool can_claim(sysv::CallId /*call*/) override {
     if (alive()) last_claim_ = sim_.now();
     return alive();

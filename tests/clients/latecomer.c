@@ -1,6 +1,6 @@
 // latecomer WAY KEY: once its input ends, makes a call that must sleep, and ends with its errno. With "ops"
 // or "limit", that argument is in a segment, which "fill" has prepared. "threads" is "ops" beside an idle
-// thread.
+// thread, and "raw" also sets its handler by a raw system call.
 
 #include <errno.h>
 #include <poll.h>
@@ -11,6 +11,7 @@
 #include <string.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
+#include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -35,13 +36,19 @@ int main(int count, char** words) {
     return 0;
   }
   const int set = semget(IPC_PRIVATE, 1, 0600);
-  if (strcmp(way, "threads") == 0) {
+  const int is_raw = strcmp(way, "raw") == 0;
+  if (is_raw || strcmp(way, "threads") == 0) {
     pthread_create(&(pthread_t){0}, NULL, idle, NULL);
     way = "ops";
   }
   // The first call after an attach has a wait of its own, which "limit" meets.
   if (strcmp(way, "ops") == 0) semop(set, &(struct sembuf){0, 0, 0}, 1);
   signal(SIGUSR1, on_signal);
+  long action[4];
+  if (is_raw && syscall(SYS_rt_sigaction, SIGUSR1, NULL, action, 8) == 0) {
+    action[0] = (long)on_signal;
+    syscall(SYS_rt_sigaction, SIGUSR1, action, NULL, 8);
+  }
   puts("ready");
   fflush(stdout);
   poll(&(struct pollfd){STDIN_FILENO, POLLIN, 0}, 1, -1);  // a read would need the tracer

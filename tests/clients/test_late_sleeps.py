@@ -10,8 +10,10 @@ from pathlib import Path
 import pytest
 from localcluster import BIN, LocalCluster, eventually
 from support import program_of
+from test_known_issues import known
 
 DYNAMIC, STATIC = (BIN.parent / "tests/clients" / name for name in ["latecomer", "latecomer-static"])
+RAW = pytest.param(6, DYNAMIC, "raw", marks=known("alarm-lost-in-page-wait"))
 
 
 @pytest.fixture(scope="module")
@@ -44,7 +46,7 @@ def signal_in(runner, pid, wait):
     os.kill(pid, signal.SIGUSR1)
 
 
-@pytest.mark.parametrize("key, program, way", [(1, DYNAMIC, "ops"), (2, DYNAMIC, "limit"), (3, STATIC, "ops"), (5, DYNAMIC, "threads")])
+@pytest.mark.parametrize("key, program, way", [(1, DYNAMIC, "ops"), (2, DYNAMIC, "limit"), (3, STATIC, "ops"), (5, DYNAMIC, "threads"), RAW])
 def test_while_an_arguments_page_is_fetched(cluster, key, program, way):
     cluster.run(1, [program, "fill", key])
     runner, pid = start(cluster, program, way, key)

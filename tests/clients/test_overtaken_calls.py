@@ -1,13 +1,15 @@
 """Timers, signals and deaths that come while a call is on a slow path."""
 
+import contextlib
 import signal
 import time
+from pathlib import Path
 
 import pytest
-from localcluster import BIN
-from support import configured
-from test_ends import VICTIM, taking, world  # noqa: F401 (a fixture)
-from test_held_calls import await_hold, cut_off_in
+from localcluster import BIN, eventually
+from support import configured, state
+from test_ends import VICTIM, World, taking, world  # noqa: F401 (a fixture)
+from test_held_calls import cut_off_in
 from weather import Weather
 
 CALLER = BIN.parent / "tests/clients/timed-caller"
@@ -17,6 +19,21 @@ CALLER = BIN.parent / "tests/clients/timed-caller"
 def machines(tmp_path):
     with configured(tmp_path, 4, "lease_ms = 10000\n") as cluster:
         yield cluster
+
+
+@contextlib.contextmanager
+def stalled(world):
+    world.machines.drill("pause", VICTIM)
+    try:
+        yield
+    finally:
+        world.machines.drill("resume", VICTIM)
+
+
+def await_waking(puppet):
+    """Until a signalled thread has run, as it must on Linux too. By then it may have ended."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        eventually(lambda: state(puppet.host_pid) not in ("R", "S"), pause=0.001)
 
 
 def sending_late(world, milliseconds):
@@ -53,7 +70,7 @@ def test_a_signalled_call_leaves_what_comes_later_on_a_slow_network(world, kind,
         world.victim.await_call()
         world.machines.ask_agent(VICTIM, "activity")
         world.victim.signal(number)
-        time.sleep(0.02)  # on Linux too, the thread must have run
+        await_waking(world.victim)
         assert (world.observer(give), world.victim.result()) == (0, "ended")
     assert world.observer(left) == 0
 
@@ -64,9 +81,9 @@ def test_a_sleeper_that_has_just_died_takes_nothing(world, kind, fault):
     take, give, left = taking(world, kind)
     world.victim.begin(take)
     world.settle(world.victim)
-    with sending_late(world, 150) if fault == "sends late" else world.slow(0.15, ("pause", VICTIM), ("resume", VICTIM)):
-        world.victim.kill_unseen()
-        time.sleep(0.03)
+    with sending_late(world, 150) if fault == "sends late" else stalled(world):
+        world.victim.signal(signal.SIGKILL)
+        await_waking(world.victim)
         world.observer(give)
     assert (world.victim.result(), world.observer(left)) == ("ended", 0)
 
@@ -84,7 +101,7 @@ def test_a_caller_that_died_in_a_cut_takes_nothing(world, kind, past):
             world.machines.drill("cut", VICTIM)
             assert world.observer(give) == world.observer(left) == 0
         world.victim.signal(signal.SIGKILL)
-        await_hold(world.victim)
+        await_waking(world.victim)
         assert world.observer(give) == 0
     finally:
         world.machines.drill("heal")
@@ -96,8 +113,36 @@ def test_a_counted_sleeper_takes_nothing_after_its_handler(world):
     world.victim(f"libc.signal({int(signal.SIGUSR1)}, libc.getpid)")
     world.victim.begin(f"semop({id}, (0, -1, 0))")
     world.count(id)
-    with world.slow(0.2, ("pause", VICTIM), ("resume", VICTIM)):
+    with stalled(world):
         world.victim.signal(signal.SIGUSR1)
-        time.sleep(0.03)
+        await_waking(world.victim)
         world.observer.begin(f"semop({id}, (0, 1, 0))")
     assert (world.victim.result(), world.observer.result(), world.observer(f"semctl({id}, GETVAL)")) == ("EINTR", 0, 1)
+
+
+@contextlib.contextmanager
+def own_clocks(folder, monkeypatch):
+    """A world in which each agent adds the file `clock` of its own folder to its wall clock."""
+    monkeypatch.setenv("LD_PRELOAD", str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))))
+    for name, value in ("TIMESTAMP_FILE", "clock"), ("NO_CACHE", "1"), ("DONT_FAKE_MONOTONIC", "1"):
+        monkeypatch.setenv(f"FAKETIME_{name}", value)
+    with configured(folder, 4, "lease_ms = 60000\n") as cluster:
+        monkeypatch.delenv("LD_PRELOAD")
+        yield World(cluster, folder)
+
+
+def test_a_jump_of_the_clocks_gives_a_dead_sleeper_nothing(tmp_path, monkeypatch):
+    with own_clocks(tmp_path, monkeypatch) as world:
+        take, give, left = taking(world, "message")
+        world.victim.begin(take)
+        world.settle(world.victim)
+        world.machines.drill("cut", VICTIM)
+        try:
+            world.victim.kill_unseen()
+            time.sleep(0.1)
+            assert world.observer(give) == 0
+            for node in range(4):
+                (world.machines.directory / f"node{node}/clock").write_text("+9\n")
+        finally:
+            world.machines.drill("heal")
+        assert (world.victim.result(), world.observer(left)) == ("ended", 0)

@@ -9,12 +9,13 @@ from pathlib import Path
 
 import pytest
 from localcluster import LocalCluster, eventually
-from stage import LONG_LEASE, PYTHON, answers, stage
-from support import comes_true, configured
-from test_ends import HOLD, VICTIM, World, taking
+from stage import PYTHON, answers, stage
+from support import comes_true
+from test_ends import HOLD, VICTIM, taking
 from test_escapes import FUSE, with_fuse
 from test_known_issues import known
 from test_leaving import agent_pid
+from test_overtaken_calls import own_clocks
 from weather import Weather
 
 VICTIMS_ADDRESS = f"127.1.0.{100 + VICTIM}"
@@ -42,12 +43,8 @@ def test_a_receive_that_a_signal_ends_leaves_the_message(tmp_path):
     ],
 )
 def test_a_killed_caller_takes_nothing_later_though_its_clock_is_ahead(tmp_path, monkeypatch, kind):
-    monkeypatch.setenv("LD_PRELOAD", str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))))
-    for name, value in ("TIMESTAMP_FILE", "clock"), ("NO_CACHE", "1"), ("DONT_FAKE_MONOTONIC", "1"):
-        monkeypatch.setenv(f"FAKETIME_{name}", value)
-    with configured(tmp_path, 4, LONG_LEASE) as cluster:
-        monkeypatch.delenv("LD_PRELOAD")
-        world = World(cluster, tmp_path)
+    with own_clocks(tmp_path, monkeypatch) as world:
+        cluster = world.machines
         take, give, left = taking(world, kind)
         with Weather(cluster, "--delay-ms", 100, source=VICTIMS_ADDRESS):
             for _ in range(4):  # so that its node expects calls to be slow

@@ -1,5 +1,6 @@
 #include "sysv/objects/waiting_room.h"
 
+#include <algorithm>
 #include <cerrno>
 
 #include "base/probe.h"
@@ -25,7 +26,7 @@ void WaitingRoom::update(const Origin& from, const Update& update, const StepCon
         KS_PROBE("sysv: a claim comes too late");
         return;
       }
-      if (update.death && !was_served_alive(asked, *update.death, context.step.wall))
+      if (update.death && !was_served_alive(asked, *update.death, Date::of(context.step)))
         return withdraw(ticket, context);
       asked.stage = Stage::Claimed;
       return on_claim(ticket, context);
@@ -55,8 +56,10 @@ void WaitingRoom::update(const Origin& from, const Update& update, const StepCon
 
 // A slow claim makes the death seem later by one measure, and a clock that is ahead by the other. The earlier
 // date errs towards leaving a message.
-bool WaitingRoom::was_served_alive(const Sleeper& sleeper, const Death& death, WallTime now) {
-  return sleeper.served_at <= std::min(now - death.ago, death.at);
+bool WaitingRoom::was_served_alive(const Sleeper& sleeper, const Death& death, const Date& now) {
+  const Date& served = sleeper.served_at;
+  return served.wall <= std::min(now.wall - death.ago, death.at) &&
+         !now.moment.is_within(death.ago, served.moment);
 }
 
 void WaitingRoom::withdraw(Ticket ticket, const StepContext& context) {
@@ -230,7 +233,7 @@ Ticket WaitingRoom::add_sleeper(Call call, const StepContext& context) {
   const Ticket ticket = next_ticket();
   tickets_[{call.from, call.id}] = ticket;
   sleepers_.emplace_hint(sleepers_.end(), ticket, Sleeper{std::move(call), context.now(), Stage::Asleep, {}});
-  sleeper(ticket).served_at = context.step.wall;
+  sleeper(ticket).served_at = Date::of(context.step);
   return ticket;
 }
 
@@ -238,7 +241,7 @@ void WaitingRoom::make_offer(Sleeper& sleeper, Firmness firmness, const StepCont
   const bool firm = firmness == Firmness::Firm;
   sleeper.stage = Stage::Offered;
   sleeper.sleep = 0;
-  sleeper.served_at = std::max(sleeper.served_at, changed_at_);
+  sleeper.served_at = std::ranges::max(sleeper.served_at, changed_at_, {}, &Date::order);
   sleeper.offer = {
       {context.step.map_version, next_ticket()}, firm, sleeper.counted, firmness == Firmness::Assured};
   Offer sent = sleeper.offer;

@@ -43,6 +43,16 @@ class WaitingRoom {
   // See Offer. Only one that no other's lapse can cancel may be more than open.
   enum class Firmness : uint8_t { Open, Assured, Firm };
 
+  // The wall clock can jump, and a Moment holds only in its epoch.
+  struct Date {
+    WallTime wall;
+    Moment moment;
+
+    static Date of(const Step& step) { return {step.wall, step.moment}; }
+    std::pair<Epoch, Time> order() const { return {moment.epoch, moment.time}; }
+    KS_FIELDS(wall, moment)
+  };
+
   struct Sleeper {
     Call call;
     int64_t since = 0;
@@ -57,7 +67,7 @@ class WaitingRoom {
     Epoch sleep_epoch = 0;
     std::optional<Moment> alive_at;  // its node's latest word, if it came when the sleeper was next in line
     std::optional<Moment> probed_at;
-    WallTime served_at;        // by then it had arrived, and all that it is offered was there
+    Date served_at;            // by then it had arrived, and all that it is offered was there
     bool is_owed_time = true;  // it has not slept since it arrived or was passed over
 
     void pass_over() {
@@ -112,8 +122,8 @@ class WaitingRoom {
   static SleeperStatus status_of(const Sleeper& sleeper, Awaited awaited, int64_t which, int32_t last_pid);
 
   // For whatever might let a blocked call finish.
-  void note_change(const StepContext& context) { changed_at_ = context.step.wall; }
-  WallTime changed_at() const { return changed_at_; }
+  void note_change(const StepContext& context) { changed_at_ = Date::of(context.step); }
+  WallTime changed_at() const { return changed_at_.wall; }
 
   // On Linux such a call might have slept until then, and a signal might have ended it first. So it gets an
   // offer, like a sleeper. Its node then looks at the thread after that change, and sees any earlier signal.
@@ -139,7 +149,7 @@ class WaitingRoom {
 
   static bool is_reachable(const Sleeper& sleeper, const StepContext& context);
   std::vector<Ticket> tickets_of(const Origin& origin) const;
-  static bool was_served_alive(const Sleeper& sleeper, const Death& death, WallTime now);
+  static bool was_served_alive(const Sleeper& sleeper, const Death& death, const Date& now);
   void withdraw(Ticket ticket, const StepContext& context);
   void time_out(Ticket ticket, const StepContext& context);
   void take_firm_offers(const Origin& origin, const StepContext& context);
@@ -150,7 +160,7 @@ class WaitingRoom {
   std::map<Ticket, Sleeper> sleepers_;
   absl::btree_map<std::pair<Origin, CallId>, Ticket> tickets_;
   absl::btree_set<Ticket> leaving_;  // interrupted
-  WallTime changed_at_;
+  Date changed_at_;
   Ticket last_ticket_ = 0;
 };
 
