@@ -839,3 +839,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [The inode in `/proc/PID/maps` is not the segment's id](bugs/maps-inode-not-id.md)
 - [Bugs that were only in the journal or the manual got a row and a test](bugs/older-bugs-get-tests.md)
 - [`renice` took another node's process for dead](bugs/remote-pid-silent-misses.md)
+- [A message dies with its receiver's machine](bugs/dead-receiver-takes-message.md)
+- [A dead caller still took what came later, in five ways](bugs/killed-receiver-takes-message.md)
+- [A cut started a time-out again](bugs/passed-over-restarts-time-out.md)
+- [A sleeping `semop` took effect after its handler](bugs/semop-follows-its-handler.md)
