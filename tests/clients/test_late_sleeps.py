@@ -10,10 +10,9 @@ from pathlib import Path
 import pytest
 from localcluster import BIN, LocalCluster, eventually
 from support import program_of
-from test_known_issues import known
 
 DYNAMIC, STATIC = (BIN.parent / "tests/clients" / name for name in ["latecomer", "latecomer-static"])
-RAW = pytest.param(6, DYNAMIC, "raw", marks=known("alarm-lost-in-page-wait"))
+RAW = pytest.param(6, DYNAMIC, "raw", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: alarm-lost-in-page-wait"))
 
 
 @pytest.fixture(scope="module")

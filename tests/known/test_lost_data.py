@@ -38,8 +38,8 @@ def test_a_receive_that_a_signal_ends_leaves_the_message(tmp_path):
 @pytest.mark.parametrize(
     "kind",
     [
-        pytest.param("message", marks=known("killed-receiver-takes-message", is_race=True)),
-        pytest.param("value", marks=known("call-outruns-signal", is_race=True)),
+        pytest.param("message", marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: killed-receiver-takes-message")),
+        pytest.param("value", marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: call-outruns-signal")),
     ],
 )
 def test_a_killed_caller_takes_nothing_later_though_its_clock_is_ahead(tmp_path, monkeypatch, kind):
