@@ -15,4 +15,4 @@ A model listed them by reading 0.6.0's records. Their tests are in `known.keys_a
 
 The first three stay listed, since nobody has shown that their causes are gone. No fix was tried for any of these rows, apart from [`keyspan ps`](ps-stalls-agent.md).
 
-With a million attachments an agent's peak was 828 MB. On 0.6.0 the same test gave 314 MB. The growth was not traced.
+With a million attachments an agent's peak was 828 and 545 MB in two runs. On 0.6.0 the same test gave 314 MB. The growth was not traced.
