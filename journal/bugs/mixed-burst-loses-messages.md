@@ -6,13 +6,13 @@ A model tester found this, in what [an earlier fix](blocked-tcp-still-loses.md) 
 
 **Cause.** The small offers went by datagram, and their claims committed. The large offer entered the same stream before their answers, and needed TCP. The node was expelled 15 s later, with the texts.
 
-**Fix.** The stream of calls moves wherever datagrams do. If its frames have stood still for half a second while the peer answers pings, the same bytes also go in datagrams, 16 KB for each round trip. That goes on for 20 s, so later frames do not wait.
+**Fix.** The stream of calls moves wherever datagrams do. If its frames have stood still for half a second while the peer answers pings, all of it goes in datagrams, 32 KB for each round trip, until a knock gets through a connection. [The first version](doubled-calls-never-relay.md) sent both ways.
 
 **Tests.** `test_claimed_messages_arrive_though_a_large_offer_is_stuck_ahead_of_their_answers` in tests/clients/test_held_calls.py, which times out without the fix, and `LinksTest.CallsOfAnySizeNeedNoConnection`.
 
-Several tests had used a large message to need a connection. The unit tests now use pages, and the fault tests also drop full datagrams. `unreachable-receivers-take-nothing` now wants each message either returned or still queued.
+Several tests had used a large message to need a connection. The unit tests now run with pages too, and the fault tests also drop full datagrams. `unreachable-receivers-take-nothing` now wants each message either returned or still queued.
 
-**Cost.** After such a stall, large messages to that peer may travel twice. A node with over eight stalled peers sends no copies, since it is probably just busy.
+**Cost.** After such a stall, large messages to that peer are slower for a while. A node with over eight stalled peers keeps to its connections, since it is probably just busy.
 
 **What is left.** A path that carries small datagrams, but neither full ones nor TCP, can still lose a claimed message. That is a part of `dead-receiver-takes-message`.
 

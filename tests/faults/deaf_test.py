@@ -1,5 +1,7 @@
 """A node's requests arrive, but the answers do not. Its receivers must take no message with them."""
 
+import subprocess
+
 import pytest
 from cuts_test import others
 from firewalls_test import address, block_tcp, block_texts, unblock_tcp
@@ -44,7 +46,9 @@ def test_a_node_receives_no_tcp_for_a_while(scenario):
     run, victim, packets = one_queue_and_an_outsider(scenario)
     with run.fault("disturb", victim):
         block_tcp(run, packets)
-        run.work(3)
+        echoes = "msgsnd($id = msgget(0, 0600), pack('q a6000', 1), 0) && msgrcv($id, $text, 6000, 0, 0) or die for 1..10"
+        echoer = run.cluster.start(victim, ["perl", "-le", f"$| = 1; {echoes}; print 'done'"], stdout=subprocess.PIPE)
+        assert echoer.stdout.readline() == "done\n"
         unblock_tcp(run)
     run.verdict(killed=[], lost_pages=0)
 

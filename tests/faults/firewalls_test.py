@@ -77,7 +77,7 @@ def test_a_node_hears_of_its_expulsion_though_new_connections_are_dropped(scenar
     for node in (3, 4):
         send_large_messages(run.cluster, node)
     killed = wait_for("programs to be killed", lambda: [node for node in run.up if idlers[node].poll() is not None])
-    assert where == "everywhere" or killed == [3]
+    assert killed == [3] if where == "one_node" else len(killed) < len(run.up) - 1
 
 
 @pytest.mark.parametrize("nodes", [4, 5])

@@ -15,13 +15,12 @@ constexpr Duration kReportPauseOf = 120ms;          // to beat their time-out
 constexpr Duration kReportDataPacketAfter = 380ms;  // to beat a probe
 constexpr Offset kReportFramesAbove = OutStream::kWindow / 8;
 constexpr Offset kReportDataPacketsAbove = Flight::kWindow / 4;
+constexpr size_t kTrickleWindow = 2 * kReportDataPacketsAbove;
 constexpr Duration kReportGapEvery = 10ms;
 constexpr Duration kMeasureEvery = 100ms;
 constexpr int kUngathered = 3;  // a burst this long leaves at once: a lock's claim, release and next take
 constexpr Offset kWorthAHandshake = 32 << 10;
 constexpr size_t kMostEagerHandshakes = 64;  // members
-constexpr Duration kStuckAfter = 500ms;
-constexpr Duration kDoubleFor = 20s;  // longer than it takes to expel a node whose connections are blocked
 
 static_assert(DataPacket::kOverhead + Flight::kPiece <= kBundleRoom);
 
@@ -114,13 +113,17 @@ void Links::transmit(Peer& peer, Lane lane, Time now) {
   if (hop == nullptr || channel.broken || channel.out.unsent() == 0) return;
   if (!peer.met && peer.relay == kNoNode) introduce(peer, now);  // also for frames, since it tests the path
   if (now >= peer.pad_at) send_padding(peer, now);
-  if (peer.relay != kNoNode || peer.pad_at != kNever || !is_small(channel, lane) ||
-      !channel.flight.admits(channel.out, now) || KS_BAD_LUCK("links: a small piece takes the connection")) {
+  const bool trickles = lane == Lane::Calls && peer.trickles() && peer.takes_data_packets();
+  if (!trickles && (peer.relay != kNoNode || peer.pad_at != kNever || !is_small(channel, lane) ||
+                    !channel.flight.admits(channel.out, now) ||
+                    KS_BAD_LUCK("links: a small piece takes the connection"))) {
     return send_frames(peer, lane, *hop);
   }
   if (!peer.met) return;
   Peer& first = lane == Lane::Calls ? first_hop(peer, now) : peer;
-  while (std::optional<Piece> piece = channel.out.take(Flight::kPiece)) {
+  while (!trickles || channel.out.unacknowledged() - channel.out.unsent() < kTrickleWindow) {
+    std::optional<Piece> piece = channel.out.take(Flight::kPiece);
+    if (!piece) break;
     channel.flight.on_sent({piece->offset, piece->offset + piece->bytes.size()}, now,
                            peers_.paced(Flight::kTimeOut));
     send_data_packet(peer, lane, std::move(*piece), false, first);
@@ -148,33 +151,6 @@ void Links::send_frames(Peer& peer, Lane lane, const Address& hop) {
     network_.send(hop, lane,
                   encode(Frame{self_, peer.id, peer.relay, channel.report(), doubts, std::move(*piece)}));
   }
-  double_frames(peer, lane);
-}
-
-// The peer has just answered a direct ping, and said what it has.
-void Links::notice_stuck_calls(Peer& peer) {
-  Channel& channel = peer.channels[index(Lane::Calls)];
-  const Time now = clock_.now();
-  if (channel.out.acknowledged() >= channel.framed || !paths_.has_few_stalled() ||
-      now - channel.moved_at < peers_.paced(kStuckAfter) + peer.slack)
-    return;
-  KS_PROBE("links: stuck calls go in datagrams too");
-  channel.doubled_until = now + peers_.paced(kDoubleFor);
-  channel.doubled = 0;
-  double_frames(peer, Lane::Calls);
-}
-
-// A node that can claim a message by datagram must get the answer that way too, or the message is lost at its
-// expulsion. But the answer may be behind a frame. So once the frames of calls have stuck, datagrams carry
-// the same bytes, a few at a time. The stream ignores whichever comes second.
-void Links::double_frames(Peer& peer, Lane lane) {
-  Channel& channel = peer.channels[index(lane)];
-  const Offset acknowledged = channel.out.acknowledged();
-  if (acknowledged >= channel.framed || acknowledged < channel.doubled ||
-      clock_.now() >= channel.doubled_until)
-    return;
-  channel.doubled = std::min(channel.framed, acknowledged + kReportDataPacketsAbove);
-  send_again(peer, lane, {acknowledged, channel.doubled});
 }
 
 // The peer itself, unless it has named an aggregator that data packets can reach.
@@ -258,7 +234,8 @@ void Links::on_frame(const Address& /*from*/, Lane lane, Bytes bytes) {
   Peer* peer = frame->to == self_ ? peers_.find_or_add(frame->from) : nullptr;
   if (peer == nullptr) return;
   if (frame->piece.offset == Frame::kKnock)
-    return peers_.send_ping({self_, peer->id, kNoNode, Ping::Kind::Connected});
+    return peers_.send_ping(
+        {self_, peer->id, kNoNode, lane == Lane::Calls ? Ping::Kind::Unstuck : Ping::Kind::Connected});
 
   Channel& channel = peer->channels[index(lane)];
   note_gap(*peer, channel, frame->piece, false);
@@ -296,11 +273,11 @@ void Links::on_ping(const Address& from, const Ping& ping) {
     for (Lane lane : kLanes) on_report(*peer, lane, ping.missing[index(lane)]);
   }
   if (ping.kind == Ping::Kind::Connected) peer->knock_at = kNever;
+  if (ping.kind == Ping::Kind::Unstuck) peer->stuck_at = kNever;
   if (ping.kind == Ping::Kind::Padded) peer->pad_at = kNever;
   if (ping.kind != Ping::Kind::Question && ping.kind != Ping::Kind::Answer) return;
   if (ping.relay == kNoNode) on_met(*peer, ping);
   if (ping.kind == Ping::Kind::Answer) {
-    if (ping.relay == kNoNode) notice_stuck_calls(*peer);
     path_probes_.note_answer(*peer, ping);
     paths_.on_answer(*peer, ping);
   }
@@ -385,7 +362,6 @@ void Links::acknowledge(Peer& peer, Lane lane, Offset received) {
   channel.flight.on_progress(received);
   peers_.set_alarm(peer, channel.flight.time_out());
   if (channel.out.unsent() > 0) peers_.mark_dirty(peer, lane);
-  double_frames(peer, lane);
 }
 
 void Links::on_report(Peer& peer, Lane lane, Span missing) {

@@ -77,8 +77,6 @@ class Links final : public NetworkListener {
   void acknowledge(Peer& peer, Lane lane, Offset received);
   void on_report(Peer& peer, Lane lane, Span missing);
   void open_connection(Peer& peer, Lane lane);
-  void notice_stuck_calls(Peer& peer);
-  void double_frames(Peer& peer, Lane lane);
   void owe_receipt(Peer& peer);
   void send_receipt(Peer& peer);
   void on_alarm(Peer& peer, Time now);

@@ -87,6 +87,13 @@ class LinksTest : public testing::Test, public TestEnd::Wire {
   bool shuffles_ = false;
 };
 
+// Only calls can go round a stuck connection by datagram.
+class EitherLane : public LinksTest, public testing::WithParamInterface<Lane> {
+ protected:
+  EitherLane() { lane_ = GetParam(); }
+};
+INSTANTIATE_TEST_SUITE_P(Links, EitherLane, testing::Values(Lane::Calls, Lane::Pages));
+
 TEST_F(LinksTest, SendsABatchAsOneDataPacketThenGoesQuiet) {
   meet();
   for (int i = 0; i < 50; ++i) send(10);
@@ -340,8 +347,7 @@ TEST_F(LinksTest, ReportsATrustedPeerThatNoPathReachesAndResumesAfterTheHeal) {
   EXPECT_TRUE(all_arrived());
 }
 
-TEST_F(LinksTest, KeepsItsRelayWhileTheDirectPathDropsLargePackets) {
-  lane_ = Lane::Pages;
+TEST_P(EitherLane, KeepsItsRelayWhileTheDirectPathDropsLargePackets) {
   drops_frame_ = [](uint32_t from, uint32_t to, const Bytes& frame) {
     return from + to == 3 && frame.size() > 9000;
   };
@@ -358,8 +364,7 @@ TEST_F(LinksTest, KeepsItsRelayWhileTheDirectPathDropsLargePackets) {
   EXPECT_EQ(ends_.at(1).links.next_deadline(), kNever) << "back on the direct path";
 }
 
-TEST_F(LinksTest, ASlowPathWithBlockedConnectionsIsRelayedBeforeItIsReported) {
-  lane_ = Lane::Pages;
+TEST_P(EitherLane, ASlowPathWithBlockedConnectionsIsRelayedBeforeItIsReported) {
   step_ = 250ms;
   drops_frame_ = [](uint32_t from, uint32_t to, const Bytes&) { return from + to == 3; };
   send(100'000);
@@ -403,7 +408,7 @@ TEST_F(LinksTest, ReportsPeersThatNoConnectionReachesThoughSmallCallsDo) {
 }
 
 // Node 1 gets 100 KB through in each 2 s, which is how long a link waits before it drops the connection.
-TEST_F(LinksTest, ASlowConnectionIsNotTakenForABlockedOne) {
+TEST_P(EitherLane, ASlowConnectionIsNotTakenForABlockedOne) {
   meet();
   size_t room = 0;
   drops_frame_ = [&](uint32_t from, uint32_t, const Bytes& frame) {

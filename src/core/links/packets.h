@@ -63,8 +63,8 @@ inline constexpr size_t kBundleRoom = kMaxDataPacket - 1;  // after their count
 
 // Tests a path, and acknowledges without TCP. The answer takes the same path back.
 struct Ping {
-  // The last two are the receipts for an empty frame, and for a data packet of padding.
-  enum class Kind : uint8_t { Question, Answer, Receipt, Connected, Padded };
+  // The last three are the receipts for a knock, for a data packet of padding, and for a knock among calls.
+  enum class Kind : uint8_t { Question, Answer, Receipt, Connected, Padded, Unstuck };
 
   NodeId from = kNoNode;
   NodeId to = kNoNode;

@@ -28,6 +28,7 @@ constexpr int kConnectionsToRelay = 4;  // two direct tries, then both halves of
 // them.
 constexpr size_t kMostBlockedPeers = 8;
 constexpr Duration kKnockEvery = 2s;
+constexpr Duration kRetestEvery = 1500ms;
 
 }  // namespace
 
@@ -66,8 +67,6 @@ void Paths::check_all(Time now) {
   next_check_ = watched_.empty() ? kNever : now + peers_.paced(kCheckEvery);
 }
 
-bool Paths::has_few_stalled() const { return stalled_before_ <= kMostBlockedPeers; }
-
 bool Paths::is_silent(const Peer& peer, Time now) const {
   return peer.unanswered_since <= now - peers_.paced(kSilence);
 }
@@ -76,7 +75,7 @@ bool Paths::is_silent(const Peer& peer, Time now) const {
 bool Paths::check(Peer& peer, Time now) {
   bool busy = false;
   // Only an answer ends a silence, since only then are the connections renewed.
-  bool stalled = is_silent(peer, now);
+  bool stalled = is_silent(peer, now) || peer.trickles();
   const bool retrying = peer.is_retrying();
   for (Lane lane : kLanes) {
     Channel& channel = peer.channels[index(lane)];
@@ -87,6 +86,7 @@ bool Paths::check(Peer& peer, Time now) {
   }
   peer.seeks_relay &= retrying;
   if (now >= peer.knock_at) knock(peer, now);
+  if (peer.trickles() && !is_silent(peer, now)) retest(peer, now);
   if (stalled) {
     ++stalled_;
     peer.shun_detours(now);
@@ -110,6 +110,37 @@ void Paths::knock(Peer& peer, Time now) {
   reconnect(*address, Lane::Pages);
   network_.send(*address, Lane::Pages,
                 encode(Frame{.from = self_, .to = peer.id, .piece = {Frame::kKnock, path_padding()}}));
+}
+
+// A node that can claim a message by datagram must get the answer that way too, or the message is lost at its
+// expulsion. But the answer may be behind a frame. So once the frames of calls have stuck, datagrams carry
+// all calls. The peer still counts as stalled until a knock gets through, so it is relayed or reported as
+// usual.
+bool Paths::begin_trickle(Peer& peer, Time now) {
+  const Channel& calls = peer.channels[index(Lane::Calls)];
+  const bool is_stuck =
+      now - calls.moved_at >= peers_.paced(kProbeAfter) + peer.slack || (calls.broken && calls.patience > 0s);
+  if (!peer.takes_data_packets() || !is_stuck || calls.out.acknowledged() >= calls.framed ||
+      stalled_before_ > kMostBlockedPeers)
+    return false;
+  KS_PROBE("links: stuck calls go in datagrams");
+  peer.stuck_at = peer.retest_at = now;
+  restart(peer, Lane::Calls, false);
+  return true;
+}
+
+void Paths::retest(Peer& peer, Time now) {
+  const Duration patience = peers_.paced(kRetestEvery) + peer.slack;
+  peer.seeks_relay |= now - peer.stuck_at >= 2 * patience && stalled_before_ <= kMostBlockedPeers;
+  const Address* hop = peers_.next_hop(peer);
+  if (hop == nullptr || now < peer.retest_at) return;
+  // A slow connection gets ever longer. One to a relay carries other streams too, so it is first tried as it
+  // is.
+  peer.retest_at = now + std::clamp(now - peer.stuck_at, patience, 3 * patience);
+  const bool doubts_relay = peer.relay != kNoNode && now - peer.stuck_at >= patience;
+  if (peer.relay == kNoNode || doubts_relay) reconnect(*hop, Lane::Calls);
+  network_.send(*hop, Lane::Calls,
+                encode(Frame{self_, peer.id, peer.relay, 0, doubts_relay, {Frame::kKnock, path_padding()}}));
 }
 
 NodeId Paths::any_member() {
@@ -186,23 +217,26 @@ void Paths::on_answer(Peer& peer, const Ping& answer) {
     Channel& channel = peer.channels[index(lane)];
     // After a silence TCP is deep in its back-off, and a new connection is quicker.
     const bool stale = std::exchange(channel.stale, false) || was_down;
+    if (stale && lane == Lane::Calls) peer.retest_at = now;
     if (channel.out.all_acknowledged()) {
       if (const Address* address = peers_.address_of(peer.id); address != nullptr && stale)
         reconnect(*address, lane);
       channel.broken = false;
       continue;
     }
+    if (lane == Lane::Calls && !stale && begin_trickle(peer, now)) continue;
     const Duration patience = channel.suspect ? peers_.paced(kProbeAfter) : peers_.paced(kFirstPatience);
     const bool overdue = now - channel.moved_at >= std::max(channel.patience, patience) + slack;
     if (overdue) channel.suspect = false;
     // Pings pass, yet a new connection has carried nothing either.
-    peer.seeks_relay |= overdue && !stale && channel.patience > 0s &&
-                        channel.out.acknowledged() < channel.framed &&
-                        (peer.relay == kNoNode || peer.knock_at != kNever) && has_few_stalled();
+    peer.seeks_relay |=
+        overdue && !stale && channel.patience > 0s && channel.out.acknowledged() < channel.framed &&
+        (peer.relay == kNoNode || peer.knock_at != kNever) && stalled_before_ <= kMostBlockedPeers;
     if (!was_down && now - channel.moved_at >= peers_.paced(kFirstPatience) + slack &&
         !channel.flight.empty()) {
       KS_PROBE("links: a peer gave up datagrams");
       peer.pad_at = now + Peer::kPadEvery;
+      peer.stuck_at = kNever;
     }
     if (!channel.broken && !stale && !overdue) continue;
     channel.patience = std::clamp(channel.patience * (overdue ? 2 : 1), peers_.paced(kFirstPatience),
@@ -230,6 +264,7 @@ void Paths::reroute(Peer& peer, NodeId relay) {
   }
   peer.relay = relay;
   peer.seeks_relay = false;
+  if (peer.trickles()) peer.stuck_at = clock_.now();
   for (Channel& channel : peer.channels) channel.broken = channel.stale = true;
   watch(peer);
 }

@@ -33,8 +33,6 @@ class Paths {
   void on_connection_lost(const Address& address, Lane lane);
   void note_sharing(NodeId hop, Lane lane);
   void reroute(Peer& peer, NodeId relay);
-  bool has_few_stalled() const;
-
   void reconnect(const Address& address, Lane lane);
 
   // One to try as a relay.
@@ -44,6 +42,8 @@ class Paths {
   bool is_silent(const Peer& peer, Time now) const;
   bool check(Peer& peer, Time now);
   void knock(Peer& peer, Time now);
+  bool begin_trickle(Peer& peer, Time now);
+  void retest(Peer& peer, Time now);
   void probe(Peer& peer, Time now);
   void restart(Peer& peer, Lane lane, bool new_connection);
 

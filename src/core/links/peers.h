@@ -44,8 +44,6 @@ struct Channel {
   bool dirty = false;
   bool gathered = false;  // what is unsent has waited for more
   Time gather_until;
-  Time doubled_until;  // see Links::double_frames
-  Offset doubled = 0;
 
   Time report_time() const { return std::min(report_by, paused_at); }
 
@@ -61,10 +59,19 @@ struct Search {
 };
 
 struct Peer {
+  // Whether all calls go in datagrams, if those pass, since their connection has stuck. See
+  // Paths::begin_trickle.
+  bool trickles() const { return stuck_at != kNever; }
+
   // Whether some stream has been sent again, and has not moved since.
   bool is_retrying() const {
-    return std::ranges::any_of(
-        channels, [](const Channel& each) { return !each.out.all_acknowledged() && each.patience > 0s; });
+    return trickles() || std::ranges::any_of(channels, [](const Channel& each) {
+             return !each.out.all_acknowledged() && each.patience > 0s;
+           });
+  }
+
+  bool takes_data_packets() const {
+    return met && pad_at == kNever && (relay == kNoNode || knock_at != kNever);
   }
 
   bool has_direct_path() const {
@@ -102,6 +109,8 @@ struct Peer {
   Duration slack{};                // what a new connection needs for a piece, by the latest answer
   bool seeks_relay = false;        // though pings pass, since connections do not
   Time knock_at = kNever;          // while it is relayed for that reason: when to try a direct connection
+  Time stuck_at = kNever;          // on the present path
+  Time retest_at;
 
   std::array<Span, kLaneIndices> report();
   void shun_detours(Time now);
