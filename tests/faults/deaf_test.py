@@ -1,12 +1,10 @@
 """A node's requests arrive, but the answers do not. Its receivers must take no message with them."""
 
-import subprocess
-
 import pytest
 from cuts_test import others
 from firewalls_test import address, block_tcp, block_texts, unblock_tcp
 from random_test import play
-from recording import FIRST_SET_KEY, ask
+from recording import FIRST_SET_KEY, PATIENCE, ask
 
 SMALL, LARGE = 8, 512  # words; a large text travels by TCP
 
@@ -46,9 +44,9 @@ def test_a_node_receives_no_tcp_for_a_while(scenario):
     run, victim, packets = one_queue_and_an_outsider(scenario)
     with run.fault("disturb", victim):
         block_tcp(run, packets)
-        echoes = "msgsnd($id = msgget(0, 0600), pack('q a6000', 1), 0) && msgrcv($id, $text, 6000, 0, 0) or die for 1..10"
-        echoer = run.cluster.start(victim, ["perl", "-le", f"$| = 1; {echoes}; print 'done'"], stdout=subprocess.PIPE)
-        assert echoer.stdout.readline() == "done\n"
+        echoes = "$id = msgget(1, 01600); msgsnd($id, pack('q a6000', 1), 0) && msgrcv($id, $text, 6000, 0, 0) or die for 1..10"
+        # In a space of its own, since a send waits for its space's pages, which need TCP.
+        run.cluster.keyspan("run", "--node", victim, "--space", "echoes", "--", "perl", "-e", echoes, timeout=PATIENCE)
         unblock_tcp(run)
     run.verdict(killed=[], lost_pages=0)
 
