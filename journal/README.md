@@ -843,3 +843,5 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A dead caller still took what came later, in five ways](bugs/killed-receiver-takes-message.md)
 - [A cut started a time-out again](bugs/passed-over-restarts-time-out.md)
 - [A sleeping `semop` took effect after its handler](bugs/semop-follows-its-handler.md)
+- [Datagrams hid a blocked connection](bugs/doubled-calls-never-relay.md)
+- [A voter without TCP cannot make up a majority](bugs/udp-only-voter-stops-council.md)
