@@ -43,11 +43,12 @@ A reviewer also read that a reader which could not be looked at held nobody up, 
 **Tests.** `test_a_copy_of_a_page_that_is_being_written_hides_no_write` and `test_a_reader_that_cannot_be_looked_at_misses_no_write`, which both failed before, and `test_spinning_readers_and_writers_take_turns`.
 
 **Cost.** Only segments with private readers pay. Each change of turn takes a fault and two copies of the page, and a recall takes those copies too. Such a reader faults for each page in an extent that its node writes.
-While it keeps the lock of its address space, the segment's write faults and recalls on its node wait. A writer also waits while a pipe or socket holds a page that such a reader has mapped. None of this was timed.
+While it keeps the lock of its address space, the segment's write faults and recalls on its node wait. A writer also waits while a pipe or socket holds a page that such a reader has mapped. On busy cores, a model tester saw root's scans of 16 MB beside a local writer fall from 14,000 or more in 2 s to between 3 and 7.
 
 **What is left,** as `pinned-read-only-stale`.
 
 - The agent cannot read the page tables of a child in a pid namespace of its own, which it never identifies, or of a process whose first thread has ended. `test_a_copy_in_a_pid_namespace_of_its_own_hides_no_write` is expected to fail.
+- [A writer that has a read-only attachment too](read-only-copy-never-ends.md) hides nothing.
 - A page that another transfer has pinned cannot be taken out of the mappings, so a copy of it is found only by the next sweep. Waiting instead would hang a writer beside a lasting pin.
 
 On overloaded cores, about one killed process in ten did not get its message, which another thread writes. Holding its exit did not help. The kill now waits for the message, for half a second at most, and the page waits with it.

@@ -3,6 +3,7 @@
 import contextlib
 import select
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -127,6 +128,24 @@ def test_spinning_readers_and_writers_take_turns(cluster):
     script = """$id = shmget(0, 4096, 0600); ($out, $in) = map shmat($id, undef, $_), 0, 010000; $side = fork ? 0 : 1; alarm 60;
         for (grep $_ % 2 == $side, 0..199) { memread($in, $seen, 0, 1) until $seen eq chr; memwrite($out, chr $_ + 1, 0, 1) } wait"""
     cluster.run(0, ["perl", "-MIPC::SysV=shmat,memread,memwrite", "-e", script])
+
+
+@pytest.mark.parametrize("size", [512, 1024, 3000])
+def test_one_instruction_copies_from_a_read_only_attachment_to_a_writable_one(cluster, size):
+    script = f'''
+import ctypes, mmap
+libc, word = ctypes.CDLL(None), ctypes.c_long
+libc.shmat.restype = word
+id = libc.shmget(0, 4096, 0o600)
+writable, read_only = libc.shmat(id, None, 0), libc.shmat(id, None, {SHM_RDONLY})
+code = mmap.mmap(-1, 4096, prot=7, flags=mmap.MAP_PRIVATE)
+code.write(bytes.fromhex("4889d1 f3a4 c3"))  # mov rcx, rdx; rep movsb; ret
+copy = ctypes.CFUNCTYPE(None, word, word, word)(ctypes.addressof(ctypes.c_char.from_buffer(code)))
+ctypes.memset(writable + 1024, 7, {size})
+copy(writable, read_only + 1024, {size})
+assert ctypes.string_at(read_only, {size}) == bytes([7]) * {size}
+'''
+    cluster.run(0, [sys.executable, "-c", script], timeout=60)
 
 
 def test_an_ordinary_user_who_may_write_the_segment_gets_no_private_copy(cluster):

@@ -247,7 +247,10 @@ void NodeMemory::resume(const Fault& fault, std::span<const PageRange> ranges, A
   if (access == Access::Write && copies.has_readers(fault.segment)) {
     const Site site = locate(fault);
     if (site.mapping != nullptr && site.mapping->is_private()) return resume(fault, ranges, Access::Read);
-    if (!hide_from_readers(fault, ranges)) return hold_back({fault, access, wiring_.now() + kTurn});
+    // One instruction of a process that has both kinds of attachment may need the page in both.
+    const bool reads_too = segments_.private_users(fault.segment).contains(site.space);
+    if (!reads_too && !hide_from_readers(fault, ranges))
+      return hold_back({fault, access, wiring_.now() + kTurn});
   }
   const StaleCopies::Ticket look = access == Access::Write ? copies.before_writing(fault.segment, ranges) : 0;
   if (due && copies.is_done(fault.segment, look)) return map(fault, ranges, access);

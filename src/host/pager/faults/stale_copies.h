@@ -17,9 +17,10 @@ bool has_private_page(const os::Fd& pagemap, uint64_t start, uint64_t end);
 //   copy of the page, with no fault. Nobody else can take that away, so the process is killed once it is
 //   stale.
 //
-// No such copy is ever read stale. Before a page can change, here or elsewhere, it is *hidden*: taken out of
+// So it is not read stale. Before a page can change, here or elsewhere, it is *hidden*: taken out of
 // every mapping, so that no new copy can be made without a fault. Then the readers are looked at. And before
-// it is *shown* in a private mapping again, its writers lose their access.
+// it is *shown* in a private mapping again, its writers lose their access. A writer that is such a reader
+// itself hides nothing, and leaves later copies to the sweep.
 //
 // A look for such copies takes a time that grows with the readers and the pages, so each turn of the loop
 // does only a slice, and what needs the look waits.
