@@ -845,3 +845,4 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A sleeping `semop` took effect after its handler](bugs/semop-follows-its-handler.md)
 - [Datagrams hid a blocked connection](bugs/doubled-calls-never-relay.md)
 - [A voter without TCP cannot make up a majority](bugs/udp-only-voter-stops-council.md)
+- [A copy from a read-only attachment to a writable one never ended](bugs/read-only-copy-never-ends.md)
