@@ -45,5 +45,6 @@ A dynamic program's handlers now all have a guard, which catches the signal, and
 
 ## What is left
 - Another process's signal cannot be late, since its `kill` has returned. A fatal one cannot be caught. Linux has the same gap, but only for an instant.
+- A model tester's twelve programs, with alarms of 0.2 to 3 ms, still lost 308 and 380 messages of 12,000, where 0.6.0 lost 962 and Linux 1. Probably those alarms fire after the agent has looked, and before the thread runs. The guard could judge the signal itself, which is untried.
 - A timer that repeats would lose its phase, so it is not put off. Nor is one that is aimed at a thread.
 - Nor is any in a dynamic program that has its own seccomp filter, or has set the handler by a raw system call.

@@ -146,3 +146,21 @@ def test_a_jump_of_the_clocks_gives_a_dead_sleeper_nothing(tmp_path, monkeypatch
         finally:
             world.machines.drill("heal")
         assert (world.victim.result(), world.observer(left)) == ("ended", 0)
+
+
+@pytest.mark.parametrize("linking", ["", "-static"])
+def test_two_timers_that_share_a_signal_are_each_handled_once(world, linking):
+    counter = world.set(0)
+    with sending_late(world, 40):
+        assert world.machines.run(VICTIM, [f"{CALLER}{linking}", "both", "posix", counter, 0]).stdout == "11\n"
+
+
+@pytest.mark.parametrize("timer", ["alarm", "posix"])
+def test_a_call_does_not_wait_for_a_timer_that_was_set_anew(world, timer):
+    def posts(counter):
+        world.machines.run(VICTIM, [CALLER, "again", timer, counter, 30])
+        return world.observer(f"semctl({counter}, GETVAL)")
+
+    counters = [world.set(0) for _ in range(3)]  # a thread that loses its core can miss a post, on Linux too
+    with sending_late(world, 40):
+        assert 2 in map(posts, counters)

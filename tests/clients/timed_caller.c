@@ -1,5 +1,7 @@
 // timed_caller CALL TIMER ID MILLISECONDS: bounds a call by a timer whose handler jumps, and prints 1 if it
 // returned. CALL is receive, send, post, or loop, which posts until the jump. TIMER is alarm or posix.
+// With again, it posts twice, and the second timer is due sooner than the first would be. With both, two
+// timers fire in a post, and it prints the sum of their values.
 #include <pthread.h>
 #include <setjmp.h>
 #include <signal.h>
@@ -33,6 +35,21 @@ static void* idle(void* unused) {
   return unused;
 }
 
+static void add_value(int number, siginfo_t* info, void* context) {
+  (void)number, (void)context;
+  returned += info->si_value.sival_int;
+}
+
+static void post_beside_two_timers(int id) {
+  sigaction(SIGALRM, &(struct sigaction){.sa_sigaction = add_value, .sa_flags = SA_SIGINFO}, NULL);
+  for (int value = 1; value <= 10; value *= 10) {
+    timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_signo = SIGALRM, .sigev_value = {value}}, &timer);
+    set_timer('p', 10 + value);
+  }
+  call('p', id);
+  for (int turn = 0; turn < 100; ++turn) usleep(1000);
+}
+
 int main(int count, char** words) {
   if (count != 5) return 2;
   const int id = atoi(words[3]);
@@ -40,10 +57,16 @@ int main(int count, char** words) {
   if (*words[2] == 'p') timer_create(CLOCK_MONOTONIC, NULL, &timer);
   if (*words[1] == 's') pthread_create(&(pthread_t){0}, NULL, idle, NULL);  // so the tracer makes the call
   call(*words[1], 0x7fff0000);
-  if (sigsetjmp(out, 1) == 0) {
+  if (*words[1] == 'b') {
+    post_beside_two_timers(id);
+  } else if (sigsetjmp(out, 1) == 0) {
     set_timer(*words[2], atoi(words[4]));
     while (*words[1] == 'l') call('p', id);
     returned = call(*words[1], id) >= 0;
+    if (*words[1] == 'a') {
+      set_timer(*words[2], 10);
+      call('p', id);
+    }
     set_timer(*words[2], 0);
   }
   printf("%d\n", returned);

@@ -81,6 +81,7 @@ struct sigqueue {
 };
 struct sigpending {
   struct list_head list;
+  sigset_t signal;
 };
 struct signal_struct {
   struct sigpending shared_pending;
@@ -105,6 +106,7 @@ struct task_struct {
   struct sched_entity se;
   struct sched_info sched_info;
   sigset_t blocked;
+  struct sigpending pending;
   struct list_head children;
   struct list_head sibling;
   struct signal_struct* signal;
@@ -223,6 +225,7 @@ SEC("raw_tp/none") int find_fired_timer(void* unused) {
   const struct list_head* ring = &BPF_CORE_READ(task, signal)->shared_pending.list;
   const struct list_head* link = BPF_CORE_READ(ring, next);
   const __u64 blocked = BPF_CORE_READ(task, blocked.sig[0]);
+  __u64 seen = BPF_CORE_READ(task, pending.signal.sig[0]), repeated = 0;
   call.signal = 0;
   for (int i = 0; i < kMostSignals && link != NULL && link != ring; ++i, link = BPF_CORE_READ(link, next)) {
     struct {
@@ -232,11 +235,15 @@ SEC("raw_tp/none") int find_fired_timer(void* unused) {
                           (const void*)link - bpf_core_field_offset(struct sigqueue, list) +
                               bpf_core_field_offset(struct sigqueue, info));
     const int is_alarm = info.signal == kAlarm && info.code == kFromKernel;
-    if ((!is_alarm && info.code != kFromTimer) || (blocked >> ((info.signal - 1) & 63) & 1) != 0) continue;
+    const __u64 bit = 1ULL << ((info.signal - 1) & 63);
+    repeated |= seen & bit;
+    seen |= bit;
+    if (call.signal != 0 || (!is_alarm && info.code != kFromTimer) || (blocked & bit) != 0) continue;
     call.signal = info.signal;
     call.timer = is_alarm ? -1 : info.timer;
-    break;
   }
+  // The shim takes a signal back by its number, so it could take the wrong one.
+  if ((repeated >> ((call.signal - 1) & 63) & 1) != 0) call.signal = 0;
   return 0;
 }
 

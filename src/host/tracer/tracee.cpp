@@ -542,6 +542,11 @@ void Tracee::catch_timer() const {
     return;
   const siginfo_t info = info_of(thread_);
   if (info.si_signo != SIGALRM && info.si_code != SI_TIMER) return;
+  // It would go behind another of its number, or merge with it.
+  std::array<siginfo_t, 16> pending{};
+  const __ptrace_peeksiginfo_args shared{0, PTRACE_PEEKSIGINFO_SHARED, pending.size()};
+  ptrace(PTRACE_PEEKSIGINFO, thread_, &shared, pending.data());
+  if (std::ranges::count(pending, info.si_signo, &siginfo_t::si_signo) != 0) return;
   now.r10 = 0;
   now.r8 = signal_mask();
   set(now);

@@ -21,6 +21,7 @@ struct Seat {
   uint32_t last_set_size;              // as that asked for
   int32_t late_timer;                  // see signals/late_timers.h
   int64_t late_timer_due;              // by then; 0 for none
+  int64_t late_timer_earliest;         // it is due between this and that
   std::atomic<uint32_t> handlers_run;  // on top of the shim, for signals that end a sleep
 };
 

@@ -45,6 +45,7 @@ void set_again(Seat& seat) {
   const FiredTimer timer = std::exchange(seat.slot->fired, {});
   const itimerval alarm{.it_value = {0, timer.respite / kMicrosecond}};
   const itimerspec other{.it_value = {0, timer.respite}};
+  seat.late_timer_earliest = now() + timer.respite - 2 * kMicrosecond;  // an alarm is rounded, twice
   timer.id == FiredTimer::kAlarm ? raw(SYS_setitimer, ITIMER_REAL, &alarm, nullptr)
                                  : raw(SYS_timer_settime, timer.id, 0, &other, nullptr);
   seat.late_timer = timer.id;
@@ -71,7 +72,8 @@ std::optional<bool> await_late_timer(Seat& seat) {
   if (seat.late_timer_due == 0) return std::nullopt;
   const int64_t most = std::exchange(seat.late_timer_due, 0) - now();
   const int64_t left = most > 0 ? time_left(seat.late_timer).value_or(0) : 0;
-  if (left == 0 || left > most) return std::nullopt;
+  // If it is due at any other time, the program has set it anew.
+  if (left == 0 || left > most || now() + left < seat.late_timer_earliest) return std::nullopt;
   const timespec pause{0, left + kMillisecond};
   return marked(SYS_nanosleep, &pause, nullptr) == -EINTR;
 }
