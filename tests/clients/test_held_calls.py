@@ -411,3 +411,16 @@ def is_stopped_for_good(pid):
     """Its tracer also stops it briefly."""
     pending = int(Path(f"/proc/{pid}/status").read_text().split("ShdPnd:")[1].split()[0], 16)
     return not pending >> signal.SIGSTOP - 1 & 1 and state(pid) == "t"
+
+
+@on_a_cluster
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: close-waits-for-shmat")
+def test_a_close_does_not_wait_for_another_threads_attach(world):
+    segment = world.make("libc.shmget({key}, 4096, 0o1600)")
+    world.victim(f"nattch({segment})")
+    world.machines.drill("cut", VICTIM)
+    world.victim(f"in_thread(lambda: shmat({segment})), time.sleep(0.2)")
+    world.victim("in_thread(lambda: (os.close(os.open('/dev/null', 0)), ballast.append('closed'))), time.sleep(0.5)")
+    is_closed = world.victim("'closed' in ballast")
+    world.machines.drill("heal")
+    assert is_closed

@@ -154,7 +154,7 @@ def own_slot():
 def call_pager(data):
     """Submits Op::Pager through the shim's slot and call file, and returns the result."""
     ticket, op, call_file = 1, 22, 1023
-    for offset, part in (0, bytes([ticket])), (40, struct.pack("I52x", op)), (128, data):
+    for offset, part in (0, bytes([ticket])), (40, struct.pack("I52x", op)), (192, data):
         ctypes.memmove(own_slot() + offset, part, len(part))
     result = kernel("ioctl", call_file, 0x8010EB00 | ticket, ctypes.create_string_buffer(16)) - (1 << 30)
     assert result in (0, -errno.EACCES, -errno.EAGAIN), result
