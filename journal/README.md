@@ -848,3 +848,4 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A copy from a read-only attachment to a writable one never ended](bugs/read-only-copy-never-ends.md)
 - [A call waited for its own alarm](bugs/late-timer-eats-next-timer.md)
 - [Putting a timer off lost another signal of its number](bugs/late-timer-swallows-signal.md)
+- [A `close` waits for another thread's `shmat`](bugs/close-waits-for-shmat.md)
