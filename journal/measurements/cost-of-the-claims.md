@@ -40,3 +40,19 @@ The same comparison, with d8d8f46e. The lazy rows have `--repeats 1`, and a sett
 | lazy `stencil-fortran` | 3.13, 3.51, 3.17 | 17.78, 17.77, 14.35 |
 
 The lazy stencils are now slower than 0.6.0's strict ones, at 5.6 and 13. They release several times in a step, so by [the rule as it is now kept](../bugs/lazy-run-not-in-a-row.md) they get no private runs. Why they fall below strict saves was not traced, nor was the farm's loss.
+
+## With dated calls, late timers and the pause of a minority
+
+The same comparison, with 5ca1fc8c and `--repeats 1`. The host was noisier: 0.6.0's `semop` ranged from 111 to 162 µs. Only `msgrcv` is slower in every run than in all of 0.6.0's. No fix was timed by itself, and lazy segments, exits and spread workers were not timed.
+
+| | 0.6.0 | 5ca1fc8c |
+|---|---|---|
+| `semop`, p50 in µs | 111, 162, 159 | 150, 150, 166 |
+| `msgsnd` | 131, 136, 154 | 148, 162, 156 |
+| `msgrcv` | 118, 121, 129 | 178, 185, 181 |
+| a message to a blocked receiver | 467, 442, 627 | 578, 778, 741 |
+| table, times the kernel | 1.43, 1.48, 1.48 | 1.42, 1.47, 1.53 |
+| task farm | 1.70, 1.71, 2.04 | 1.87, 2.32, 2.11 |
+| transpose | 3.76, 3.79, 4.33 | 3.55, 4.70, 4.12 |
+| pipeline | 6.44, 6.36, 7.32 | 6.92, 8.70, 7.83 |
+| `stencil3d-zero` | 6.35, 7.13, 6.03 | 5.86, 6.61, 5.50 |
