@@ -849,3 +849,6 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A call waited for its own alarm](bugs/late-timer-eats-next-timer.md)
 - [Putting a timer off lost another signal of its number](bugs/late-timer-swallows-signal.md)
 - [A `close` waits for another thread's `shmat`](bugs/close-waits-for-shmat.md)
+- [A thread in `ftok` takes the first thread's alarm](bugs/ftok-steals-alarm.md)
+- [A sleeper that was once frozen is never passed over](bugs/thawed-sleeper-holds-post.md)
+- [`timeout` still signals twice if the first thread blocks SIGTERM](bugs/timeout-twice-with-signal-thread.md)
