@@ -8,6 +8,6 @@ A model tester found this in [the claims of messages](deaf-node-loses-messages.m
 
 **Fix.** The tail sends the answer too.
 
-**Test.** `test_a_claimed_message_arrives_though_the_path_from_its_head_is_stuck` in tests/clients/test_held_calls.py.
+**Test.** `test_a_claimed_message_arrives_though_the_path_from_its_head_is_stuck` in tests/clients/test_stuck_offers.py.
 
 **Cost, and what is left.** One more packet for each message. A path that breaks between the offer and the answer, and stays broken until the expulsion, still loses that message. The simulator excuses every loss after a claim, so it could not find this.

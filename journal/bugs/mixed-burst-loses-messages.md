@@ -8,7 +8,7 @@ A model tester found this, in what [an earlier fix](blocked-tcp-still-loses.md) 
 
 **Fix.** The stream of calls moves wherever datagrams do. If its frames have stood still for half a second while the peer answers pings, all of it goes in datagrams, 32 KB for each round trip, until a knock gets through a connection. [The first version](doubled-calls-never-relay.md) sent both ways.
 
-**Tests.** `test_claimed_messages_arrive_though_a_large_offer_is_stuck_ahead_of_their_answers` in tests/clients/test_held_calls.py, which times out without the fix, and `LinksTest.CallsOfAnySizeNeedNoConnection`.
+**Tests.** `test_claimed_messages_arrive_though_a_large_offer_is_stuck_ahead_of_their_answers` in tests/clients/test_stuck_offers.py, which times out without the fix, and `LinksTest.CallsOfAnySizeNeedNoConnection`.
 
 Several tests had used a large message to need a connection. The unit tests now run with pages too, and the fault tests also drop full datagrams. `unreachable-receivers-take-nothing` now wants each message either returned or still queued.
 
@@ -20,3 +20,5 @@ Several tests had used a large message to need a connection. The unit tests now 
 |---|---|
 | A lane for receipts | Some claims are answered only in the order of the shard's notices, and each message would cost a packet more. |
 | Datagrams only once a relay has failed too | That takes 8 s, and the expulsion may have been set going before. |
+
+**The test once timed out.** It shared a cluster with tests that had cut the same node off, and shards were moving back to that node when its TCP was blocked. The node missed the new map, and calls on moving shards wait for its expulsion, as the manual says. Blocking TCP during such moves repeated it, and 72 runs without a cut before did not. The test now has a cluster of its own, at rest.

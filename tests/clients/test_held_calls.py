@@ -11,7 +11,6 @@ import pytest
 from localcluster import BIN, BareKernel, LocalCluster, eventually, run_checked
 from support import program_of, state
 from test_ends import OBSERVER, VICTIM, Puppet, World, machines, taking, world  # noqa: F401 (fixtures)
-from weather import inside
 
 HELD = BIN.parent / "tests/clients/held"
 every_case = pytest.mark.parametrize("case", ["jump", "nested", "fork", "context", "pending", "group", "jail", "place", "socket"])
@@ -195,47 +194,6 @@ def test_nor_does_an_earlier_turn_or_signal_let_a_dead_sleeper_take_more(world, 
         world.machines.drill("heal")
     assert world.victim.result() == "ended"
     assert world.observer(left) == 0
-
-
-@on_a_cluster
-def test_a_claimed_message_arrives_though_the_path_from_its_head_is_stuck(world):
-    def queue_with_chain():
-        id = world.make("libc.msgget({key}, 0o1600)")
-        objects = world.machines.ask_agent(VICTIM, "objects")["objects"]
-        return id, max(objects, key=lambda each: each["key"])["chain"]
-
-    small, (head, _) = queue_with_chain()
-    large = next(id for id, chain in iter(queue_with_chain, None) if chain[-1] == head)
-    stuck = world.spawn(VICTIM)
-    stuck.begin(f"libc.msgrcv({large}, ctypes.create_string_buffer(6008), 6000, 0, 0)")
-    world.victim.begin(f"msgrcv({small})")
-    for sleeper in (stuck, world.victim):
-        world.settle(sleeper)
-    nft = inside(world.machines, "nft")
-    run_checked([*nft, f"table ip wall {{ chain in {{ type filter hook input priority 0; ip daddr 127.1.0.{100 + VICTIM} meta l4proto tcp drop; }}; }}"])
-    try:
-        assert world.observer(f"libc.msgsnd({large}, bytes([1]) + bytes(6007), 6000, 0)") == 0
-        assert world.observer(f"msgsnd({small})") == 0
-        assert world.victim.result() == 4
-    finally:
-        run_checked([*nft, "delete table ip wall"])
-    assert stuck.result() == 6000
-
-
-@on_a_cluster
-def test_claimed_messages_arrive_though_a_large_offer_is_stuck_ahead_of_their_answers(world):
-    queue, sizes = world.make("libc.msgget({key}, 0o1600)"), [64, 64, 64, 6000, 64]
-    receivers = [world.spawn(VICTIM) for _ in sizes]
-    for receiver in receivers:
-        receiver.begin(f"libc.msgrcv({queue}, ctypes.create_string_buffer(6008), 6000, 0, 0)")
-        world.settle(receiver)
-    nft = inside(world.machines, "nft")
-    run_checked([*nft, f"table ip wall {{ chain in {{ type filter hook input priority 0; ip daddr 127.1.0.{100 + VICTIM} meta l4proto tcp drop; }}; }}"])
-    try:
-        assert not any(world.observer(f"[libc.msgsnd({queue}, bytes([1]) + bytes(6007), size, 0) for size in {sizes}]"))
-        assert [receiver.result() for receiver in receivers] == sizes
-    finally:
-        run_checked([*nft, "delete table ip wall"])
 
 
 @on_a_cluster
