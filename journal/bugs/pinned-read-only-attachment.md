@@ -52,3 +52,5 @@ While it keeps the lock of its address space, the segment's write faults and rec
 - A page that another transfer has pinned cannot be taken out of the mappings, so a copy of it is found only by the next sweep. Waiting instead would hang a writer beside a lasting pin.
 
 On overloaded cores, about one killed process in ten did not get its message, which another thread writes. Holding its exit did not help. The kill now waits for the message, for half a second at most, and the page waits with it.
+
+`test_a_private_copy_hides_no_write_of_a_run_that_crosses_extents` once lost its copier before it had answered. By reading, the sweep that follows the earlier writes had found the copy. The test now allows that, but only with the kill's own message.

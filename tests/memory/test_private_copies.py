@@ -64,7 +64,8 @@ def test_a_private_copy_hides_no_write_of_a_run_that_crosses_extents(cluster):
             assert writer.ask("release", 0) == 0
         copier = Puppet(cluster, 0, SHM_RDONLY)
         copier.ask("load", edge + 5)
-        make_a_copy(copier, edge + 5)
+        if copier.ask("raw-make-copy", edge + 5) != 0:  # a sweep of the pages just written has found it already
+            eventually(lambda: "going stale" in copier.errors())
         writer.ask("fill", edge - 20, 40)
         with contextlib.suppress(BrokenPipeError):
             assert copier.ask("load", edge + 5) != 0
