@@ -4,7 +4,7 @@ import subprocess
 from types import SimpleNamespace
 
 import pytest
-from recording import PATIENCE, members, run_checked, wait_for
+from recording import BIN, PATIENCE, members, run_checked, wait_for
 from weather import inside
 
 
@@ -60,9 +60,15 @@ def test_a_node_that_can_dial_but_not_be_dialled_is_the_one_to_go(make_cluster):
 
 
 def send_large_messages(cluster, node):
-    """To many queues at once, so that some need a new connection."""
+    """To many queues at once, so that they use many connections."""
     script = "for $k (1..25) { fork or do { msgsnd msgget($k, 01600), pack('q a6000', 1), 0 or die; exit } } 1 while wait > 0"
     return cluster.start(node, ["perl", "-e", script])
+
+
+def write_long_runs(cluster, node):
+    """They have a lane of their own, on which nobody has dialled. Messages may find connections that the other end made."""
+    script = "memwrite(shmat(shmget(0, 64 << 20, 0600), undef, 0), 'x' x (64 << 20), 0, 64 << 20) or die"
+    return cluster.start(node, [BIN / "keyspan", "run", "--space", "runs", "--", "perl", "-MIPC::SysV=shmat,memwrite", "-e", script])
 
 
 @pytest.mark.parametrize("where", ["one_node", "everywhere"])
@@ -76,6 +82,7 @@ def test_a_node_hears_of_its_expulsion_though_new_connections_are_dropped(scenar
     block_texts(run, packets)
     for node in (3, 4):
         send_large_messages(run.cluster, node)
+    write_long_runs(run.cluster, 4)
     killed = wait_for("programs to be killed", lambda: [node for node in run.up if idlers[node].poll() is not None])
     assert killed == [3] if where == "one_node" else len(killed) < len(run.up) - 1
 
