@@ -852,3 +852,4 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A thread in `ftok` takes the first thread's alarm](bugs/ftok-steals-alarm.md)
 - [A sleeper that was once frozen is never passed over](bugs/thawed-sleeper-holds-post.md)
 - [`timeout` still signals twice if the first thread blocks SIGTERM](bugs/timeout-twice-with-signal-thread.md)
+- [A firewall test sometimes needed no new connection](bugs/firewall-test-needed-no-dial.md)
