@@ -43,8 +43,8 @@ BUGS = {
         "semaphores_.sign(op.number, chosen.call.from, chosen.call.subject.pid);",
     ),
     "unequal-takes-are-peers": Bug(
-        "const bool peer = error == 0 && is_peer(ops, log);",
-        "const bool peer = error == 0 && (is_peer(ops, log) || is_lone_take(ops));",
+        "is_peer(ops, log);",
+        "(is_peer(ops, log) || is_lone_take(ops));",
     ),
     "lapsed-peer-keeps-its-units": Bug(
         "if (entry.error == 0) semaphores_.revert(loser.call);",

@@ -18,4 +18,4 @@ The kernel's `JOBCTL_STOP_DEQUEUED` was tried first, but any signal sets that in
 
 `Twin.ParkingChangesNothing` then failed at one seed. Without the change it failed on about one fresh seed in a hundred: a post returned, its parked sleeper was stopped, and the offer lapsed.
 A parked call that would take something now counts as seen asleep, so its waker waits for its claim. Such a `semop` is no longer passed over if its node is later suspected.
-On fresh seeds the test now fails 6 runs of 7,200, against 45 before. Those were not traced. A parked wait for zero, whose waker does not wait, is the likely cause.
+On fresh seeds the test then failed 6 runs of 7,200, against 45 before. Those are [stop-undoes-wake](stop-undoes-wake.md).

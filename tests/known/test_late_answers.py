@@ -6,7 +6,8 @@ import signal
 import subprocess
 import time
 
-from localcluster import LocalCluster, eventually
+import pytest
+from localcluster import BIN, LocalCluster, eventually
 from stage import PROGRAMS, answers, stage
 from test_ends import VICTIM
 
@@ -73,3 +74,11 @@ def checkpoint_under_timeout(cluster, *options):
 def test_the_two_signals_of_timeout_merge():
     with LocalCluster(1) as cluster:
         assert [checkpoint_under_timeout(cluster) for _ in range(40)] == ["saved"] * 40
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: stop-undoes-wake")
+def test_a_stop_comes_too_late_for_a_sleeper_that_is_known_to_be_served():
+    """A thread is out of its call for too short a time to aim at on a cluster."""
+    done = subprocess.run([BIN.parent / "test/sysv_test", "--gtest_also_run_disabled_tests",
+                           "--gtest_filter=Withdrawal.DISABLED_APostServesAParkedSleeper*"], timeout=60)
+    assert done.returncode == 0

@@ -417,10 +417,15 @@ bool MessageQueue::are_rivals(const Call& one, const Call& other) const {
   return first == second || first == 0 || second == 0;
 }
 
-bool MessageQueue::awaits_seen_receiver(Ticket message) const {
-  return std::ranges::any_of(deliveries_, [&](const Delivery& delivery) {
-    return delivery.message == message && sleepers().at(delivery.receiver).seen;
-  });
+// Whoever learns that the message was sent knows that a sleeper who wanted it has been served, with it or
+// with an older one. So nobody learns it while such an offer can still lapse.
+bool MessageQueue::awaits_seen_receiver(Ticket message, Ticket before) const {
+  const auto found = messages_.find(message);
+  return found != messages_.end() && std::ranges::any_of(deliveries_, [&](const Delivery& delivery) {
+           if (delivery.number >= before || delivery.message > message) return false;
+           const Sleeper& receiver = sleepers().at(delivery.receiver);
+           return receiver.seen && matches(receive_of(receiver.call), found->second.type);
+         });
 }
 
 void MessageQueue::answer(const Call& call, int64_t value, Bytes, const StepContext& context) {
@@ -439,10 +444,11 @@ void MessageQueue::answer_senders(bool is_removed, const StepContext& context) {
 
 // ---- Offers ----
 
-// Whether no earlier offer's lapse could give its receiver another message.
+// Whether no earlier offer's lapse could give its receiver another message, or contradict its return.
 bool MessageQueue::stands_apart(const Delivery& delivery) const {
   const std::optional<Ticket> rival = in_doubt_.select(receive_of(sleepers().at(delivery.receiver).call), 0);
-  return rival.value_or(delivery.number) >= delivery.number;
+  return rival.value_or(delivery.number) >= delivery.number &&
+         !awaits_seen_receiver(delivery.message, delivery.number);
 }
 
 void MessageQueue::on_claim(Ticket ticket, const StepContext& context) {

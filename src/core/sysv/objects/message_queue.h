@@ -124,7 +124,7 @@ class MessageQueue final : public WaitingRoom {
   void on_seen(Sleeper& sleeper) override { sleeper.seen = true; }
   void on_leave(Ticket ticket) override;
   void answer(const Call& call, int64_t value, Bytes data, const StepContext& context) override;
-  bool awaits_seen_receiver(Ticket message) const;
+  bool awaits_seen_receiver(Ticket message, Ticket before = UINT64_MAX) const;
 
   bool fits(const Load& load) const { return load.messages <= capacity_ && load.bytes <= capacity_; }
 

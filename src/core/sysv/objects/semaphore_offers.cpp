@@ -149,7 +149,8 @@ void SemaphoreSet::offer(Ticket ticket, int error, const StepContext& context) {
   if ((open == nullptr || open->empty()) && error == 0 && !chosen.counted && !alters(ops))
     return offer_zero(ticket, context);
   Log& log = logs_[groups_.of(ops.front().number)];
-  const bool peer = error == 0 && is_peer(ops, log);
+  // A later take's return would show that this one was served, and a stop can still take a parked one back.
+  const bool peer = error == 0 && !chosen.call.may_be_parked && is_peer(ops, log);
   // The program acts on a firm offer before the home hears the claim, so no other lapse may cancel it.
   // A counted sleeper's offer is never firm, since a frozen node keeps it unanswered.
   const bool is_certain = error == 0 && (log.empty() || peer) && !chosen.counted &&

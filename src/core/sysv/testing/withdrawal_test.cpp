@@ -26,6 +26,23 @@ class Withdrawal : public testing::Test {
     return thread.result && thread.result->restarts;
   }
 
+  Thread& parked(Thread& sleeper) {
+    Caller& caller = c.node(sleeper.node).caller;
+    caller.catch_up(sleeper.call, [&] { caller.set_parked(sleeper.call, true); });
+    c.settle();
+    return sleeper;
+  }
+
+  // The witness's return shows that the sleeper was served, so a stop after it must come too late.
+  void expect_no_contradiction(Thread& sleeper, const Thread& witness) {
+    const bool is_shown = witness.result.has_value();
+    sleeper.running = false;
+    c.node(sleeper.node).caller.withdraw(sleeper.call);
+    c.settle();
+    EXPECT_EQ(sleeper.value() >= 0, is_shown);
+    EXPECT_GE(witness.value(), 0);
+  }
+
   TestCluster c;
   int32_t set = make(c, Kind::Set, 1);
   int32_t queue = make(c, Kind::Queue, 0);
@@ -64,6 +81,36 @@ TEST_F(Withdrawal, ASleeperThatWasPassedOverRestarts) {
   semop(0, +1);
   EXPECT_TRUE(restarts_after_stop(sleeper));
   EXPECT_EQ(value(), 1);
+}
+
+TEST_F(Withdrawal, ATakeDoesNotReturnBeforeAParkedOneAheadOfIt) {
+  Thread& first = parked(semop(1, -1));
+  const Thread& second = semop(2, -1);
+  semop(0, +2);
+  expect_no_contradiction(first, second);
+}
+
+TEST_F(Withdrawal, ASecondSendWaitsForAParkedReceiverOfTheFirst) {
+  Thread& receiver = parked(c.call(1, Receive{queue, 0, 9, 0}));
+  c.call(0, Send{queue, 1, Bytes("a"), 0});
+  expect_no_contradiction(receiver, c.call(2, Send{queue, 2, Bytes("b"), 0}));
+}
+
+TEST_F(Withdrawal, ASecondMessagesReceiverWaitsForAParkedOneThatWantedItToo) {
+  Thread& first = parked(c.call(1, Receive{queue, 0, 9, 0}));
+  const Thread& second = c.call(2, Receive{queue, 2, 9, 0});
+  c.call(0, Send{queue, 1, Bytes("a"), 0});
+  c.call(0, Send{queue, 2, Bytes("b"), 0});
+  expect_no_contradiction(first, second);
+}
+
+// tests/known expects this to fail.
+TEST_F(Withdrawal, DISABLED_APostServesAParkedSleeperOnOneSemaphoreWithThoseOnAnother) {
+  const int32_t pair = make(c, Kind::Set, 2);
+  Thread& first = parked(c.call(1, Operate{pair, {{0, -1, 0}}}));
+  const Thread& second = c.call(2, Operate{pair, {{1, -1, 0}}});
+  c.call(0, Operate{pair, {{0, +1, 0}, {1, +1, 0}}});
+  expect_no_contradiction(first, second);
 }
 
 TEST_F(Withdrawal, ASleeperWhoseHandlerIsDueSeesTheRemoval) {

@@ -1,0 +1,29 @@
+# A stop ended a sleeper that a third call had shown to be served
+
+This is narrowed, and the rest is open as `stop-undoes-wake`.
+
+**Found by** us, by tracing the failures of `Twin.ParkingChangesNothing` on fresh seeds. It has not been seen on a cluster.
+
+**Cause.** A [parked](parked-sleeper-loses-place.md) call's offer waits for its thread, and lapses if the thread stops. [Its waker waits for that](stopped-sleeper-is-counted.md), but other calls did not, and their results can prove that the sleeper was served:
+
+- a take that stood behind it in line returned;
+- a second `msgsnd` of a type that it wanted returned;
+- another receiver returned that second message.
+
+**Fix.** No take passes a parked one's offer. Nobody learns of a message while a receiver that was seen asleep, and wanted it, has an open offer of that message or an older one.
+
+**Tests.** Three in `Withdrawal`, with `Parked` in their names. Each fails without the fix.
+
+**Cost.** Those calls wait for one claim more, and only beside a sleeper that is parked or was seen asleep. It was not timed.
+
+**Wrong guess.** We had blamed parked waits for zero. They were 5 failures of 11, but no bug: the test's judge takes every sleeper to be known at a quiet moment, and these had never been seen. They go when the test looks at its sleepers.
+
+## What is left
+
+With that look, 9 fresh runs of about 75,000 fail, against 7 of 21,600 before the fix. We read three kinds in them:
+
+- One `semop` posts to two semaphores, and the sleeper on the other one returns. The expected failure shows this.
+- A receiver's E2BIG shows that a message was sent.
+- Two sleepers stop together, and the second gets EINTR while the first one's offer is open.
+
+Holding every answer of an object while a parked call has an offer would close the first two. Firm and assured offers do not pass through the home's answer, so they would have to go too. That is untried.
