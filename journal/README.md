@@ -853,3 +853,4 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A sleeper that was once frozen is never passed over](bugs/thawed-sleeper-holds-post.md)
 - [`timeout` still signals twice if the first thread blocks SIGTERM](bugs/timeout-twice-with-signal-thread.md)
 - [A firewall test sometimes needed no new connection](bugs/firewall-test-needed-no-dial.md)
+- [A stop ended a sleeper that a third call had shown to be served](bugs/stop-undoes-wake.md)
