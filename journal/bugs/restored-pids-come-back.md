@@ -13,6 +13,15 @@ A pid still came back if only a segment's data named it, or if its node joined l
 A snapshot now has each node's last pid. The commit hands all these pids to the directory of spaces, whose bulletin every node follows, newcomers too. That replaces the restore's broadcast. The directory keeps only the highest pid of each 500, so a user cannot make it grow without bound.
 `test_pids_that_only_a_segment_names_do_not_come_back_even_on_a_node_that_joins_later` shows it. It costs a snapshot one round of all nodes for each space, after the job has gone on.
 
+## The third fix
+A node that had run programs ignored a last pid in the upper half of its range, however near its own cursor was. It now skips up to half a range from where it is, once (`test_a_node_that_is_far_into_its_pids_still_skips_the_saved_ones`).
+
+A suspected node was not asked for its last pid. The snapshot now waits until it answers or is expelled, for 10 s at most (`test_a_snapshot_has_the_last_pid_of_a_node_that_was_silent`). The job has gone on by then, unless the cluster is shutting down.
+
 ## What is left
-This is `stored-pid-comes-back`. A node that has already run programs skips half of its range at most, so it ignores a last pid in the upper half, and an old process's low pid comes back, as the same test shows after 25,000 forks. Skipping further would wind the cursor round to pids that the new cluster has just used, and any user can restore a snapshot.
-A node that is silent at the snapshot is missing from it, and a lost directory forgets the pids.
+This is `stored-pid-comes-back`.
+
+A node that has run programs has two histories in one range, and one cursor. Say that the saved one is *d* ahead of its own. If it stays, the saved pids come back after *d* forks. If it skips, its own come back after the range less *d*.
+So no choice gives both more than half a range. A node skips only once, and not after it has gone round, since any user can restore a snapshot, and could wind the cursor to pids that have just been used.
+
+A node that has crashed or left took its cursor with it. To know that, the cluster would have to replicate each fork. A lost directory forgets the pids too.

@@ -255,6 +255,17 @@ def test_the_winner_of_a_race_to_create_owns_the_semaphore(name):
         assert list(results.values()) == [["EEXIST"]]
 
 
+def test_a_semaphore_whose_page_a_snapshot_caught_empty_has_its_makers_value(name, tmp_path):
+    with LocalCluster(1) as cluster:
+        answers(cluster, 0, f"open:{name}:cx:0600:1")
+        (id,) = segments(cluster)
+        cluster.run(0, ["perl", "-e", f"shmwrite({id}, '', 0, 40) or die"])  # as before its maker filled it
+        cluster.keyspan("space", "snapshot", "default", tmp_path)
+        cluster.run(0, ["ipcrm", "-m", id])
+        cluster.keyspan("space", "restore", tmp_path)
+        assert answers(cluster, 0, f"open:{name}", "try", "try") == ["0", "0", "EAGAIN"]
+
+
 def test_removing_all_segments_leaves_a_semaphore_alone(cluster, name):
     answers(cluster, 0, f"open:{name}:c:0600:1", "try")
     cluster.run(2, ["ipcrm", "-a"])

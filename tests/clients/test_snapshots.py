@@ -346,6 +346,48 @@ def test_pids_that_only_a_segment_names_do_not_come_back_even_on_a_node_that_joi
         assert all(abs(pid - owner) > 100 for pid in pids for owner in owners)
 
 
+def test_a_node_that_is_far_into_its_pids_still_skips_the_saved_ones(tmp_path):
+    def pid_after(site, forks):
+        site.run(None, 0, ["sh", "-c", f"echo $(($$ + {forks})) >/proc/sys/kernel/ns_last_pid"])
+        pid = int(site.perl(None, 0, "print $$"))
+        eventually(lambda: site.space("snapshot", "default", tmp_path / str(forks), node=0) and last_pids(tmp_path / str(forks))[0] >= pid)
+        return pid
+
+    for old in open_site(1):
+        dead = pid_after(old, 25_000)
+    for new in open_site(1):
+        assert pid_after(new, 24_000) < dead
+        new.space("restore", tmp_path / "25000", node=0)
+        eventually(lambda: int(new.perl(None, 0, "print $$")) > dead, patience=20, pause=0.5)
+
+
+def last_pids(folder):
+    (body,) = (body for body in records_of(folder / MAIN) if body[0] == 13)
+    return [pid for (pid,) in struct.iter_unpack("<I", body[8:])]
+
+
+def test_a_snapshot_has_the_last_pid_of_a_node_that_was_silent(tmp_path):
+    (tmp_path / "patient.toml").write_text("lease_ms = 60000\n")
+    for site in open_site(4, "--config", tmp_path / "patient.toml"):
+        site.cluster.drill("pause", 3)
+        eventually(lambda: site.cluster.ask_agent(0, "status")["nodes"][3]["state"] == "suspected")
+        with subprocess.Popen(site.words("space", 0, "snapshot", "default", tmp_path / "saved")) as command:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                command.wait(1.5)
+            site.cluster.drill("resume", 3)
+        assert (command.returncode, len(last_pids(tmp_path / "saved"))) == (0, 4)
+
+
+def test_a_snapshot_and_a_restore_give_up_on_a_node_that_is_cut_off(tmp_path):
+    for site in open_site(4):
+        site.space("snapshot", "default", tmp_path)
+        site.cluster.drill("cut", 3)
+        for words in (["snapshot", "default", tmp_path], ["restore", tmp_path]):
+            eventually(lambda: site.cluster.ask_agent(3, "status")["frozen"])
+            assert "see `keyspan status`" in refusal(site, *words, "--wait", 1, node=3)
+        site.cluster.drill("heal")
+
+
 def test_removed_ids_do_not_come_back_after_many_creations_or_a_second_restore(tmp_path):
     churn = "for (1 .. 16000) { print $id = msgget(2, 01600) + 0, ' '; msgctl($id, 0, 0) or die }"
     ids = []

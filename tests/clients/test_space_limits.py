@@ -193,6 +193,13 @@ def test_one_queue_can_hold_a_whole_quota(tmp_path):
         assert site.perl("long", 0, send) == "200"
 
 
+def test_the_private_queues_of_a_space_with_a_quota_favour_no_node(site, emptied):
+    site.space("create", "even", "--memory", "1M")
+    site.perl("even", 0, "msgget(0, 0600) // die for 1 .. 100")
+    shards = {each["id"] % 1024 for each in site.objects("even")}
+    assert sum((shard + 1) % 1024 in shards for shard in shards) == 99
+
+
 def test_the_listed_use_of_a_quota_leaves_out_sleeping_senders(site, emptied):
     site.space("create", "full", "--memory", "1M")
     send = "msgsnd(msgget(1, 01600), pack('qa8192', 1, ''), 0)"

@@ -151,17 +151,6 @@ def test_a_small_job_outlasts_a_hog_that_has_filled_the_last_machine_of_a_rack(f
         assert comes_true(lambda: small.poll() == 0, 15)
 
 
-@heavy
-@known("cut-off-snapshot-waits")
-def test_a_snapshot_on_a_node_that_is_cut_off_ends(tmp_path):
-    with LocalCluster(4) as cluster:
-        cluster.drill("cut", 3)
-        with subprocess.Popen([BIN / "keyspan", "space", "snapshot", "default", tmp_path, "--wait", "1", "--dir", cluster.directory, "--node", "3"]) as command:
-            has_ended = comes_true(lambda: command.poll() is not None, 6)
-            command.kill()
-        assert has_ended
-
-
 @known("snapshot-owner-cannot-restore")
 def test_an_owner_can_restore_the_snapshot_that_they_could_take(folder):
     for site in open_site(3):

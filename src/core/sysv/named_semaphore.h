@@ -13,7 +13,7 @@ inline constexpr int kUnlinkSemaphore = 0x6b73;
 // The size in a shmget with that flag has the semaphore's first value above this many bits.
 inline constexpr int kFirstValueShift = 32;
 
-// A command of shmctl that gives that value, or EINVAL if the segment has been restored since.
+// A command of shmctl that gives that value, or EINVAL if it came from a snapshot without one.
 inline constexpr int kGetFirstValue = 0x6b75;
 
 }  // namespace keyspan::sysv

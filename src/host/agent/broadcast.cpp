@@ -17,11 +17,20 @@ struct PeerMessage {
 }  // namespace
 
 void Broadcast::ask(const Json& question, Duration patience, Reply done, NodeId only) {
+  begin(question, patience, std::move(done), only, false);
+}
+
+void Broadcast::ask_suspects_too(const Json& question, Duration patience, Reply done, NodeId only) {
+  begin(question, patience, std::move(done), only, true);
+}
+
+void Broadcast::begin(const Json& question, Duration patience, Reply done, NodeId only, bool asks_suspects) {
   Round& round = open_[++last_number_];
   round.deadline = clock_.now() + patience;
   round.done = std::move(done);
   for (const auto& [id, member] : node_.map().members) {
-    if (member.suspected || (only != kNoNode && id != only)) continue;
+    const bool may_answer = asks_suspects ? member.incarnation != kNoIncarnation : !member.suspected;
+    if (!may_answer || (only != kNoNode && id != only)) continue;
     round.awaited.emplace(id, member.incarnation);
     send_peer_message(node_, id, Subject::Broadcast,
                       encode(PeerMessage{last_number_, false, question.dump()}));

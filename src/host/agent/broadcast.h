@@ -26,6 +26,8 @@ class Broadcast {
   // `done` gets an object with each answer under its node's name, or its address if a namesake has answered.
   // Silent nodes are left out. Given `only`, no other node is asked.
   void ask(const Json& question, Duration patience, Reply done, NodeId only = kNoNode);
+  // This also waits for suspected nodes, until they are back or expelled.
+  void ask_suspects_too(const Json& question, Duration patience, Reply done, NodeId only = kNoNode);
 
   void on_peer_message(NodeId from, const Bytes& peer_message);
   void on_map_changed();  // no round waits for a node that has been expelled, even if it is back
@@ -40,6 +42,8 @@ class Broadcast {
     Reply done;
   };
 
+  void begin(const Json& question, Duration patience, Reply done,
+             NodeId only, bool asks_suspects);
   void answer(NodeId asker, uint64_t number, const std::string& question);
   void finish(uint64_t number);
 

@@ -17,7 +17,7 @@
 namespace keyspan::agent {
 namespace {
 
-constexpr Duration kPidPatience = 3s;
+constexpr Duration kPidPatience = 10s;  // a silent node is expelled sooner
 
 }  // namespace
 
@@ -172,7 +172,7 @@ void SnapshotServer::copy(Client& client, const admin::CopySpace& request, const
       whole.records.emplace_back(std::move(last));
       reply(whole);
     };
-    broadcast_.ask({{"command", "last-pid"}, {"user", 0}}, kPidPatience, add_pids);
+    broadcast_.ask_suspects_too({{"command", "last-pid"}, {"user", 0}}, kPidPatience, add_pids);
   };
   sysv::Credentials who = client.who;
   who.space = space.id;

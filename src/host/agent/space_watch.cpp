@@ -47,12 +47,16 @@ void SpaceWatch::on_result(sysv::CallId /*call*/, sysv::Result result) {
   restored_pids_ = std::move(bulletin->restored_pids);
   spaces_.clear();
   replication::Budget::Quotas quotas;
+  std::set<KeySpaceId> with_quotas;
   for (sysv::Bulletin::Entry& entry : bulletin->spaces) {
-    if (const uint64_t quota = sysv::quota_of(entry.overrides))
+    if (const uint64_t quota = sysv::quota_of(entry.overrides)) {
       quotas[entry.space] = static_cast<int64_t>(quota);
+      with_quotas.insert(entry.space);
+    }
     spaces_[entry.space] = entry;
   }
   node_.set_quotas(quotas);
+  node_.caller()->private_homes().set_spaces_with_quotas(std::move(with_quotas));
   on_change_();
   wanted_ = bulletin->wanted;
   if (room() < wanted_ &&

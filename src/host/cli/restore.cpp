@@ -16,6 +16,7 @@ struct Options {
   SettingOptions settings;
   bool renumber = false;
   bool trust = false;
+  uint32_t patience_s = SnapshotLink::kUsualPatience;
 };
 
 struct Contents {
@@ -57,7 +58,7 @@ void restore(const std::filesystem::path& run_dir, const Options& options) {
     throw std::runtime_error("the snapshot has several spaces; choose one with --only");
 
   const bool has_new_quota = options.settings.parse().contains(sysv::kMemory);
-  SnapshotLink link(run_dir);
+  SnapshotLink link(run_dir, options.patience_s);
   const Contents contents = read_main_file(options, [&](const snapshot::Record& record) {
     const admin::Restore request{record, options.renumber, has_new_quota};
     std::holds_alternative<snapshot::Space>(record) ? static_cast<void>(link.ask(request))
@@ -93,6 +94,8 @@ void add_restore(CLI::App& space, const std::shared_ptr<const Target>& target) {
   options->settings.add_to(*command, "A quota in place of each saved one; or none");
   command->add_flag("--renumber", options->renumber, "Give an object a new id if another has its old one");
   command->add_flag("--trust", options->trust, "For root: accept files that another user could have written");
+  command->add_option("--wait", options->patience_s, "Seconds to wait if this node is cut off (default: 120)")
+      ->check(CLI::Range(1, 86'400));
   command->callback([target, options] { restore(target->run_dir(), *options); });
 }
 

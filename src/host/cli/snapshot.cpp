@@ -17,7 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 using Scope = sysv::Copy::Scope;
 
-constexpr uint32_t kUsualPatience = 120;  // seconds
+constexpr uint32_t kUsualPatience = SnapshotLink::kUsualPatience;
 
 // A node with less than this is not worth a process and a file.
 constexpr uint64_t kLeastToDelegate = 4 << 20;
@@ -177,7 +177,7 @@ void add_snapshot(CLI::App& space, const std::shared_ptr<const Target>& target) 
   command->add_option("--wait", options->request.patience_s, "Seconds to wait for the instant (default: 120)")
       ->check(CLI::Range(1, 86'400));
   command->callback([target, options] {
-    SnapshotLink link(target->run_dir());
+    SnapshotLink link(target->run_dir(), options->request.patience_s);
     NewSnapshot saved(options->folder);
     const std::string report = save_space(link, saved, options->request).report;
     saved.commit();

@@ -1,5 +1,6 @@
 #include "cli/snapshot_link.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/socket.h>
@@ -8,6 +9,7 @@
 
 #include "base/blocks.h"
 #include "base/codec.h"
+#include "cli/admin_client.h"
 #include "os/unix_socket.h"
 #include "os/write_bytes.h"
 
@@ -20,12 +22,25 @@ constexpr char kHungUp[] =
 
 }  // namespace
 
-SnapshotLink::SnapshotLink(const std::filesystem::path& run_dir)
-    : socket_(os::connect_unix(run_dir / admin::kSnapshotsSocket, SOCK_STREAM)) {
+SnapshotLink::SnapshotLink(const std::filesystem::path& run_dir, uint32_t patience_s)
+    : run_dir_(run_dir), patience_(patience_s * 1s), socket_(os::connect_unix(run_dir / admin::kSnapshotsSocket, SOCK_STREAM)) {
   if (!socket_)
     throw std::runtime_error(
         fmt::format("no agent is serving at {:?}; see `keyspan status`", run_dir.string()));
+  os::must(fcntl(socket_.get(), F_SETFL, O_NONBLOCK), "cannot set up a socket");
   std::signal(SIGPIPE, SIG_IGN);
+}
+
+bool SnapshotLink::await(int16_t events) {
+  constexpr Duration kPause = 500ms;
+  pollfd agent{socket_.get(), events};
+  const bool has_come = poll(&agent, 1, kPause / 1ms) > 0;
+  silence_ = has_come ? Duration() : silence_ + kPause;
+  if (silence_ >= patience_ && ask_as_user(run_dir_, {{"command", "health"}}).at("frozen")) {
+    throw std::runtime_error(fmt::format("this node cannot reach the council{}; see `keyspan status`",
+                                         has_committed_ ? ", but the restore may still take effect" : ""));
+  }
+  return has_come;
 }
 
 void SnapshotLink::send(const admin::SnapshotRequest& request, Take take) {
@@ -33,15 +48,16 @@ void SnapshotLink::send(const admin::SnapshotRequest& request, Take take) {
   Bytes message = encode(request);
   message.Prepend(encode(static_cast<uint32_t>(message.size())));
   while (!message.empty()) {
-    if (!os::write_some(socket_.get(), message)) throw std::runtime_error(kHungUp);
+    if (os::write_some(socket_.get(), message)) continue;
+    if (errno != EAGAIN) throw std::runtime_error(kHungUp);
+    await(POLLOUT);
   }
+  has_committed_ |= std::holds_alternative<admin::Commit>(request);
   awaited_.push_back(std::move(take));
 }
 
 void SnapshotLink::finish(const std::function<void()>& meanwhile) {
-  constexpr int kPauseMs = 500;
-  for (pollfd reply{socket_.get(), POLLIN}; !awaited_.empty();)
-    poll(&reply, 1, kPauseMs) > 0 ? take_one() : meanwhile();
+  while (!awaited_.empty()) await(POLLIN) ? take_one() : meanwhile();
 }
 
 admin::SnapshotReply SnapshotLink::ask(const admin::SnapshotRequest& request) {
@@ -63,9 +79,14 @@ void SnapshotLink::take_one() {
 admin::SnapshotReply SnapshotLink::receive_reply() {
   const auto receive = [&](void* data, size_t size) {
     for (size_t done = 0; done < size;) {
-      const ssize_t count = recv(socket_.get(), static_cast<char*>(data) + done, size - done, MSG_WAITALL);
-      if (count <= 0) throw std::runtime_error(kHungUp);
-      done += count;
+      const ssize_t count = recv(socket_.get(), static_cast<char*>(data) + done, size - done, 0);
+      if (count > 0) {
+        done += count;
+      } else if (count < 0 && errno == EAGAIN) {
+        await(POLLIN);
+      } else {
+        throw std::runtime_error(kHungUp);
+      }
     }
   };
   uint32_t size = 0;

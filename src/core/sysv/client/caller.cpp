@@ -204,7 +204,7 @@ void Caller::send_home(Invoke invoke) {
 ShardId Caller::home_of(const Invoke& invoke) {
   const auto* get = std::get_if<Get>(&invoke.request);
   if (get == nullptr) return shard_of_id(settings_, target_of(invoke.request).id);
-  if (get->key == IPC_PRIVATE) return private_homes_.choose();
+  if (get->key == IPC_PRIVATE) return private_homes_.choose(get->kind, invoke.subject.credentials.space);
   return shard_of_key(settings_, get->kind, get->key, invoke.subject.credentials.space);
 }
 

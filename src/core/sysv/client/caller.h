@@ -184,6 +184,8 @@ class Caller final : public ShardClient {
   void on_preview(ShardId shard, const Bytes& notice) override { on_notice(shard, notice); }
   void on_shard_lost(ShardId shard) override;
 
+  PrivateHomes& private_homes() { return private_homes_; }
+
  private:
   using InfoTopic = std::tuple<Kind, bool, KeySpaceId>;  // the flag is Survey::lists_segments
 

@@ -23,6 +23,8 @@ class Segment {
   const SegmentInfo& info() const { return status_.info; }
   const std::optional<Address>& maker() const { return maker_; }
   void restore_maker(const Address& maker) { maker_ = maker; }
+  std::optional<uint32_t> first_value() const { return first_value_; }
+  void restore_first_value(uint32_t value) { first_value_ = value; }
   bool has_offers() const { return false; }
   bool commutes(const Call&) const { return true; }
 

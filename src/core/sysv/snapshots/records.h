@@ -167,7 +167,15 @@ struct LastIds {
   KS_FIELDS(kind, ids)
 };
 
+// The value with which an earlier Segment's named semaphore was made. Its page may still have been empty.
+struct FirstValue {
+  int32_t segment = 0;
+  uint32_t value = 0;
+
+  KS_FIELDS(segment, value)
+};
+
 using Record = std::variant<End, Space, Set, Queue, Messages, Segment, Pages, Part, Memo, File, Device,
-                            Policy, Maker, LastPids, LastIds>;
+                            Policy, Maker, LastPids, LastIds, FirstValue>;
 
 }  // namespace keyspan::snapshot

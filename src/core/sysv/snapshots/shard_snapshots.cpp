@@ -322,6 +322,8 @@ std::vector<snapshot::Record> ShardSnapshots::records_of(const Copy& order, Copy
                                            own.dtime});
     if (const std::optional<Address>& maker = segment.maker())
       records.emplace_back(snapshot::Maker{segment.header.id, maker->ip, maker->port});
+    if (const std::optional<uint32_t> value = segment.first_value())
+      records.emplace_back(snapshot::FirstValue{segment.header.id, *value});
   });
   const auto save_last_ids = [&](Kind kind, std::vector<int32_t> ids) {
     if (!ids.empty()) records.emplace_back(snapshot::LastIds{static_cast<uint8_t>(kind), std::move(ids)});
@@ -441,6 +443,12 @@ Done ShardSnapshots::adopt_object(ObjectTable<Object>& table, Object object,
 Done ShardSnapshots::adopt(const Adopt& order, const StepContext& context) {
   const auto restore = restores_.find(order.space);
   if (restore == restores_.end()) return {-EIO};
+  const auto amend_segment = [&](int32_t saved_id, const auto& change) {
+    const auto id = restore->second.ids.find({Kind::Segment, saved_id});
+    if (id == restore->second.ids.end()) return Done{-EINVAL};
+    contents_.segments.amend(id->second, context, change);
+    return Done{};
+  };
   return std::visit(
       Overloaded{
           [&](const snapshot::Set& set) {
@@ -470,12 +478,10 @@ Done ShardSnapshots::adopt(const Adopt& order, const StepContext& context) {
             return done;
           },
           [&](const snapshot::Maker& maker) {
-            const auto id = restore->second.ids.find({Kind::Segment, maker.segment});
-            if (id == restore->second.ids.end()) return Done{-EINVAL};
-            contents_.segments.amend(id->second, context, [&](Segment& segment) {
-              segment.restore_maker({maker.ip, maker.port});
-            });
-            return Done{};
+            return amend_segment(maker.segment, [&](Segment& segment) { segment.restore_maker({maker.ip, maker.port}); });
+          },
+          [&](const snapshot::FirstValue& first) {
+            return amend_segment(first.segment, [&](Segment& segment) { segment.restore_first_value(first.value); });
           },
           [&](const snapshot::LastIds& last) {
             restore->second.last_ids[static_cast<Kind>(last.kind)] = last.ids;

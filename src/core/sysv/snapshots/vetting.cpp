@@ -47,6 +47,7 @@ ShardId Vetting::admit(const snapshot::Record& record) {
                           return admit_object(Kind::Segment, segment.identity, segment.size);
                         },
                         [&](const snapshot::Maker& maker) { return shard_of_id(settings_, maker.segment); },
+                        [&](const snapshot::FirstValue& first) { return shard_of_id(settings_, first.segment); },
                         [&](const snapshot::LastIds& last) {
                           require_possible(last.kind <= static_cast<uint8_t>(Kind::Segment) &&
                                                !last.ids.empty() && last.ids.size() <= Slots::kSeriesCount,

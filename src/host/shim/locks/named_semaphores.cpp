@@ -213,6 +213,7 @@ void note_new_link(const LocalFile& file, long id) {
 sem_t* open_on_cluster(const LocalFile& file, int flags, mode_t mode, unsigned value) {
   const SemaphoreSegment segment(file.name());
   sem_t initial{};
+  sem_init(&initial, 1, 0);  // any opener may have to finish a maker's work
   if ((flags & O_CREAT) != 0) {
     mode &= DEFFILEMODE & ~creation_mask();
     if (sem_init(&initial, 1, value) != 0) {  // the value matters only to a new semaphore

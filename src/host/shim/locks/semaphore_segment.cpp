@@ -46,9 +46,10 @@ bool fill(Contents& contents, uint64_t name_hash, const sem_t& initial) {
 }
 
 // The segment has its maker's owner and mode, so the semaphore must be that maker's too, however slow or dead
-// it is. True if it is this caller's after all, since a restore has forgotten the first value.
-bool fill_for_maker(long id, Contents& contents, uint64_t name_hash, const sem_t& initial) {
+// it is. True if it is this caller's after all, since an older release's snapshot lacked the first value.
+bool fill_for_maker(long id, Contents& contents, uint64_t name_hash, const sem_t& initial, bool creates) {
   const long first_value = perform({SYS_shmctl, {id, sysv::kGetFirstValue}});
+  if (first_value < 0 && !creates) return false;
   auto words = std::bit_cast<Words>(initial);
   if (first_value >= 0) words[0] = first_value;
   return fill(contents, name_hash, std::bit_cast<sem_t>(words)) && first_value < 0;
@@ -179,7 +180,7 @@ SemaphoreSegment::Opened SemaphoreSegment::open(int flags, mode_t mode, const se
     const std::atomic_ref name_hash(contents.name_hash);
     if (made_segment) fill(contents, hash_, initial);
     const bool created =
-        made_segment || (creates && name_hash == 0 && fill_for_maker(id, contents, hash_, initial));
+        made_segment || (name_hash == 0 && fill_for_maker(id, contents, hash_, initial, creates));
     const uint64_t found = name_hash;
     if (found == hash_ && (created || !exclusive)) return {id, reinterpret_cast<sem_t*>(contents.words)};
     unmap_segment(&contents);
