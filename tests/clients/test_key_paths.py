@@ -1,11 +1,13 @@
-"""How ftok follows a path, and what it says of a file that only another machine has."""
+"""How ftok follows a path, and what it gives for a file that only another machine has."""
 
+import contextlib
 import os
+import subprocess
 import sys
 from pathlib import Path
 
 import pytest
-from localcluster import run_checked
+from localcluster import LocalCluster, eventually, run_checked
 from test_keys import DYNAMIC, both_ways, own_files, set_of
 
 KEYS = """#include <stdio.h>
@@ -47,32 +49,82 @@ def on_master_alone(cluster, key):
 
 
 @both_ways
-def test_a_file_that_only_another_machine_has_earns_a_message(cluster, key, program):
-    path, _ = on_master_alone(cluster, key)
-    errors = lambda node, name: cluster.run(node, [program, "get", name, "ftok"], check=False).stderr
-    assert "this machine lacks a file" in errors(1, path)
-    cluster.run(0, ["rm", path])
-    assert "keyspan" not in errors(0, path) + errors(1, f"{path}2")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: key-file-only-on-master")
-def test_a_file_that_only_another_machine_has_gives_its_key(cluster, key):
+def test_a_file_that_only_another_machine_has_gives_its_key_until_it_is_removed(cluster, key, program):
     path, made = on_master_alone(cluster, key)
-    assert cluster.run(1, [DYNAMIC, "get", path, "ftok"], check=False).stdout == f"{made}\n"
+    errors = lambda node, name: cluster.run(node, [program, "get", name, "ftok"], check=False).stderr
+    assert [set_of(cluster, node, program, path) for node in (1, 2, 1, 0)] == [made] * 4
+    cluster.run(0, ["rm", path])
+    assert "this machine lacks a file" in errors(1, path)
+    assert "keyspan" not in errors(0, path) + errors(1, f"{path}2")
+    cluster.run(0, ["sh", "-ec", f"touch {path}3 {path}"])
+    assert set_of(cluster, 1, program, path) == set_of(cluster, 0, program, path)
+
+
+def has_key(cluster, node, path, *before):
+    return cluster.run(node, [*before, "perl", "-MIPC::SysV=ftok", "-e", "print defined ftok(shift, 1)", path]).stdout == "1"
+
+
+def test_a_machine_that_removes_its_own_copy_finds_no_other(cluster, key):
+    path = f"{own_files(cluster, key, 'a')}/a"
+    assert has_key(cluster, 0, path) and has_key(cluster, 1, path)
+    cluster.run(0, ["rm", path])
+    assert not has_key(cluster, 0, path)
+
+
+def test_another_machines_folder_keeps_its_rights(cluster, key):
+    path, _ = on_master_alone(cluster, key)
+    for mode, groups, is_open in [(700, "61002", False), (710, "61003", False), (710, "61002", True), (701, "61003", True)]:
+        cluster.run(0, ["sh", "-ec", f"cd {Path(path).parent}; chgrp 61002 .; chmod {mode} ."])
+        assert has_key(cluster, 1, path, "setpriv", "--reuid=61001", "--regid=61001", f"--groups={groups}") == is_open
+
+
+def test_a_key_waits_while_the_machine_with_its_file_is_silent(key, tmp_path):
+    (tmp_path / "patient.toml").write_text("lease_ms = 60000\n")
+    with LocalCluster(4, ["--config", tmp_path / "patient.toml"]) as cluster:
+        cluster.run(3, ["touch", "/dev/shm/file"])
+        made = set_of(cluster, 3, DYNAMIC, "/dev/shm/file")
+        cluster.drill("pause", 3)
+        eventually(lambda: cluster.ask_agent(1, "status")["nodes"][3]["state"] == "suspected")
+        worker = cluster.start(1, [DYNAMIC, "get", "/dev/shm/file", "ftok"], stdout=subprocess.PIPE)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            worker.wait(1)
+        cluster.drill("resume", 3)
+        assert worker.communicate(timeout=60)[0] == f"{made}\n"
 
 
 def test_polling_for_a_missing_file_earns_one_message(cluster, key):
     path, _ = on_master_alone(cluster, key)
+    cluster.run(0, ["rm", path])
     done = cluster.run(1, ["perl", "-MIPC::SysV=ftok", "-e", f"ftok('{path}', 1) for 1 .. 20"])
     assert done.stderr.count("this machine lacks a file") == 1
 
 
-def test_folders_whose_paths_are_too_long_have_a_key_each(cluster, key, tmp_path):
-    run_checked(["gcc", "-x", "c", "-", "-o", tmp_path / "keys"], input=KEYS)
-    descend = f"for ('/dev/shm/deep-{key}', ('a' x 200) x 23) {{ mkdir; chdir $_ or die }} mkdir for 'x', 'y'; exec @ARGV"
-    command = ["perl", "-e", descend, tmp_path / "keys", "x", ".", "../y", ".", "..", "x"]
-    done = cluster.run(1, command)
-    one, other, again = done.stdout.split()
-    assert one == again and len({one, other, "-1"}) == 3
-    assert done.stderr.count("other machines get another key") == 2
-    assert cluster.run(1, command).stdout == done.stdout
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: key-file-only-on-master")
+def test_a_file_that_only_another_machine_has_gives_a_key_before_that_one_asks(cluster, key):
+    cluster.run(0, ["touch", f"/dev/shm/early-{key}"])
+    assert has_key(cluster, 1, f"/dev/shm/early-{key}")
+
+
+def descend(key):
+    return f"for ('/dev/shm/deep-{key}', ('a' x 200) x 23) {{ mkdir; chdir $_ or die }}"
+
+
+@pytest.mark.parametrize("linking", ["-pie", "-static"])
+def test_each_very_long_path_has_one_key_on_all_machines(cluster, key, tmp_path, linking):
+    run_checked(["gcc", linking, "-x", "c", "-", "-o", tmp_path / "keys"], input=KEYS)
+
+    def keys(node, names):
+        script = f"{descend(key)} mkdir for qw({names}); open F, '>x/file'; symlink '../x/file', 'y/link'; exec @ARGV"
+        done = cluster.run(node, ["perl", "-e", script, tmp_path / "keys", "x", ".", ".", "file", "../y", ".", "..", "x/", ".", "y/link", ".", "y"])
+        assert done.stderr == ""
+        return done.stdout.split()
+
+    first = keys(0, "x y")
+    assert first[:3] == first[3:] and len({*first, "-1"}) == 4
+    assert keys(1, "z y x") == first
+
+
+def test_a_very_long_path_that_cannot_be_read_earns_a_warning(cluster, key):
+    script = f"{descend(key)} chmod 0300, '..'; print defined ftok('.', 1)"
+    done = cluster.run(1, ["setpriv", "--reuid=61001", "--regid=61001", "--clear-groups", "perl", "-MIPC::SysV=ftok", "-e", script])
+    assert done.stdout == "1" and "other machines get another key" in done.stderr

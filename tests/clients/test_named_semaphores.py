@@ -263,7 +263,7 @@ def test_a_semaphore_whose_page_a_snapshot_caught_empty_has_its_makers_value(nam
         cluster.keyspan("space", "snapshot", "default", tmp_path)
         cluster.run(0, ["ipcrm", "-m", id])
         cluster.keyspan("space", "restore", tmp_path)
-        assert answers(cluster, 0, f"open:{name}", "try", "try") == ["0", "0", "EAGAIN"]
+        assert answers(cluster, 0, f"open:{name}:-", "try", "try") == ["0", "0", "EAGAIN"]
 
 
 def test_removing_all_segments_leaves_a_semaphore_alone(cluster, name):

@@ -31,9 +31,10 @@ def test_a_paths_key_does_not_depend_on_which_machine_asks_first_after_a_start()
 
 
 @known("long-path-keys-differ")
-def test_two_machines_get_one_key_for_a_very_long_path(cluster):
-    script = "mkdir qq(/dev/shm/other$_) for 1 .. shift; for ('/dev/shm', ('a' x 200) x 23) { mkdir; chdir $_ or die } print ftok('.', 1)"
-    assert cluster.run(0, [*FTOK, script, 0]).stdout == cluster.run(1, [*FTOK, script, 1]).stdout
+def test_two_machines_get_one_key_for_a_very_long_path_that_they_may_not_read(cluster):
+    script = "mkdir qq(/dev/shm/other$_) for 1 .. shift; for ('/dev/shm', ('a' x 200) x 23) { mkdir; chdir $_ or die } chmod 0300, '..'; print ftok('.', 1)"
+    command = ["setpriv", "--reuid=61001", "--regid=61001", "--clear-groups", *FTOK, script]
+    assert cluster.run(0, [*command, 0]).stdout == cluster.run(1, [*command, 1]).stdout
 
 
 @known("user-chooses-ftok-key")

@@ -72,6 +72,7 @@ enum class Op : uint32_t {
   Clone,      // before and after making a process with CLONE_SYSVSEM
   Device,     // flags: a device; value, size: its mount's two ids. See abi/device_table.h; the result is the
               // user
+  FindFile,   // id: a pid of the node to ask; the data is a real path. ENOENT if nothing is there
   Unshare,    // after unshare(CLONE_SYSVSEM)
   Announce,   // the slot has an open Intent
   Detached,   // answer once the homes know what is mapped here

@@ -7,6 +7,7 @@
 
 #include "abi/entry_protocol.h"
 #include "admin/client.h"
+#include "agent/file_search.h"
 #include "agent/peer_messages.h"
 #include "agent/process_list.h"
 #include "agent/spread/spreader.h"
@@ -52,6 +53,7 @@ Agent::Agent(os::EventLoop& loop, const Config& config, const node::Options& opt
       council_names_(node_, std::move(names)) {
   if (council_names_.first_unknown() != nullptr) join_by_ = loop.clock().now() + kJoiningPatience;
   std::filesystem::remove(run_dir_ / admin::kDrainedFile);
+  file_search_ = std::make_unique<FileSearch>(loop, node_, broadcast_, run_dir_);
   transport_.set_listener(node_);
   pager_.bind(node_.cache(), std::bind_front(&RemoteWake::send, &remote_wake_),
               std::bind_front(&Agent::revive_everywhere, this));
@@ -214,6 +216,7 @@ void Agent::serve(PidRange pids) {
   devices_ = std::make_unique<devices::Translator>(loop_, *node_.caller(), run_dir_);
   server_->set_freeze_probe([this] { return warden_->frozen(); });
   server_->set_device_finder(std::bind_front(&devices::Translator::translate, devices_.get()));
+  server_->set_file_finder(std::bind_front(&FileSearch::ask, file_search_.get()));
   server_->set_signal_router([this](const programs::Signal& signal, std::function<void(int)> done) {
     if (ProgramSearch::is_request(signal)) return diagnosis_.program_search().ask(signal, done);
     if (spreader_->serve(signal, done)) return;

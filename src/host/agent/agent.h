@@ -35,6 +35,7 @@
 
 namespace keyspan::agent {
 
+class FileSearch;
 class ProcessLister;
 
 class Spreader;
@@ -77,6 +78,7 @@ class Agent final : public os::Task, node::Host {
   const transport::Transport& transport() const { return transport_; }
   const CouncilNames& council_names() const { return council_names_; }
   const warden::Warden* warden() const { return warden_.get(); }
+  FileSearch& file_search() { return *file_search_; }
   Broadcast& broadcast() { return broadcast_; }
   Headway& headway() { return headway_; }
   Orphans& orphans() { return orphans_; }
@@ -136,6 +138,7 @@ class Agent final : public os::Task, node::Host {
   RemoteWake remote_wake_{node_, pager_};
   Diagnosis diagnosis_{*this};
   Broadcast broadcast_;
+  std::unique_ptr<FileSearch> file_search_;
   Headway headway_{node_, loop_.clock(), broadcast_};
   Drains drains_{*this, loop_.clock()};
   LastCopies last_copies_{node_, loop_.clock(), broadcast_};

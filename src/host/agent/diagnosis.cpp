@@ -8,6 +8,7 @@
 #include "agent/admin.h"
 #include "agent/agent.h"
 #include "agent/drain_room.h"
+#include "agent/file_search.h"
 #include "agent/inspection.h"
 #include "agent/process_list.h"
 
@@ -154,6 +155,7 @@ void Diagnosis::answer(const Json& question, const Reply& reply) {
     if (question.at("is_saved")) agent_.let_programs_go();  // the holds could keep them back
     return reply(confirmation);
   }
+  if (command == "file") return agent_.file_search().answer(question, reply);
   if (command == "orphans") return reply(agent_.orphans().attached_here());
   if (agent_.server() == nullptr) return reply(Json::object());
   if (command == admin::kWritePartCommand) return agent_.snapshots()->write_part(question, reply);

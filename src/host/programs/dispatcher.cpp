@@ -12,6 +12,7 @@
 #include "os/proc.h"
 #include "programs/request.h"
 #include "programs/user_namespace.h"
+#include "sysv/objects/permissions.h"
 #include "sysv/rules.h"
 
 namespace keyspan::programs {
@@ -237,6 +238,8 @@ void Dispatcher::start(Thread& thread, const Ioctl& ioctl, Time now) {
       return finish(thread, 0);
     case Op::Device:
       return find_device(thread, frame);
+    case Op::FindFile:
+      return find_file(thread, frame);
     case Op::Clone:
       lives_.adopt_children(thread.process, thread.host_tid);
       return finish(thread, 0);
@@ -254,6 +257,12 @@ void Dispatcher::find_device(Thread& thread, const Frame& frame) {
   find_device_(thread.host_tid,
                {static_cast<uint64_t>(frame.value), static_cast<uint32_t>(frame.flags), user}, frame.size,
                finish_later(thread, user));
+}
+
+void Dispatcher::find_file(Thread& thread, const Frame& frame) {
+  if (!find_file_ || frame.length >= PATH_MAX) return finish(thread, -EINVAL);
+  const std::string path(reinterpret_cast<const char*>(thread.slot->data()), frame.length);
+  find_file_(sysv::for_files(thread.subject.credentials), frame.id, path, finish_later(thread));
 }
 
 void Dispatcher::ask_pager(Thread& thread) {

@@ -108,6 +108,10 @@ using SignalRouter = std::function<void(const Signal&, std::function<void(int er
 using DeviceFinder = std::function<void(pid_t host_tid, const devices::Name&, uint64_t mount,
                                         std::function<void(int error)> done)>;
 
+// Looks for a file on the node that has a pid, and calls `done` with 0 or an errno.
+using FileFinder = std::function<void(const sysv::Credentials& who, int32_t pid, const std::string& path,
+                                      std::function<void(int error)> done)>;
+
 // Carries out a request of a user's held thread, and calls `done` with 0 or an errno.
 using PagerCall =
     std::function<void(uint32_t user, const pager::Request&, std::function<void(int error)> done)>;
@@ -202,6 +206,7 @@ class Server {
   void set_signal_router(SignalRouter router);
 
   void set_device_finder(DeviceFinder finder);
+  void set_file_finder(FileFinder finder);
   void set_pager(PagerCall pager);
   void set_gate(CallGate gate);
 

@@ -15,7 +15,8 @@ enum class Topic : uint64_t {
   MappedPath,
   SemaphoreLink,
   KeysLastUse,
-  PathsLastDevice
+  PathsLastDevice,
+  PathWasOnDevice
 };
 
 // Never 0.

@@ -8,7 +8,7 @@
 
 #include "abi/path_hash.h"
 #include "shim/files/sightings.h"
-#include "shim/ipc/seat.h"
+#include "shim/ipc/exchange.h"
 #include "shim/memory/foreign_code.h"
 #include "shim/runtime/agent.h"
 #include "shim/runtime/kernel.h"
@@ -52,23 +52,34 @@ struct ClusterKey {
 constexpr char kRecordLost[] =
     "the cluster has lost a shard, so ftok's key may differ from one that it gave before for ";
 
-// On which machine's file system ftok last found a file at this path.
+// Where ftok last found a file at this path: a pid of the node, below the device_tag.
 sysv::Memo last_device_memo(uint64_t path) {
   constexpr uint64_t kAnyone = 1;
   return {.name = sysv::digest(sysv::Topic::PathsLastDevice, path), .author = kAnyone, .expendable = 1};
 }
 
-uint64_t device_tag(const Sighting& file) { return sysv::digest(file.device) & sysv::Memo::kValueMask; }
+constexpr uint64_t kPidMask = (1 << 22) - 1;
+
+uint64_t device_tag(const Sighting& file) { return sysv::digest(file.device) & sysv::Memo::kValueMask & ~kPidMask; }
+
+// Has a value once ftok has found a file at the path on this machine.
+sysv::Memo own_copy_memo(const Sighting& file, uint64_t value = 0) {
+  return {sysv::digest(sysv::Topic::PathWasOnDevice, file.path, file.device), value, file.device, 1};
+}
+
+sysv::PathKey search_path(const Sighting& file, uint32_t own_key) {
+  return sysv::PathKeySearch(file, [](const sysv::Memo& memo) { return ask_cluster(memo); }).run(own_key);
+}
 
 ClusterKey key_of_path(const Sighting& file, uint32_t own_key) {
   for (const uint64_t given : given_keys.values()) {
     if (const uint64_t key = given ^ tag_of(file); key <= kFileKeyMask) return {static_cast<long>(key)};
   }
-  const auto ask = [&](const sysv::Memo& memo) { return ask_cluster(memo); };
-  const sysv::PathKey found = sysv::PathKeySearch(file, ask).run(own_key);
+  const sysv::PathKey found = search_path(file, own_key);
   if (sysv::Memo memo = last_device_memo(file.path); found.error == 0) {
-    memo.value = device_tag(file);
+    memo.value = device_tag(file) | (file.bound_from == 0 ? first_pid_of_node() : 0);
     ask_cluster(memo);
+    ask_cluster(own_copy_memo(file, 1));
   }
   if (found.error == EIDRM) return {own_key};  // a removed key space has no object under any key
   if (found.error == ENOSPC) {
@@ -160,31 +171,63 @@ void warn_once(const char* path) {
   follow_path(path, buffer);
 }
 
-// Another machine's file may have been removed since, and nobody can be asked. So its key cannot be given.
-[[gnu::noinline]] void review_missing(const char* path) {
-  static constinit std::atomic<bool> warned = false;  // a client may poll for its server's file
-  if (warned) return;
+// Describes the file that a path would name, on the file system of its nearest folder. Its path is 0 if there
+// could be none.
+[[gnu::noinline]] Sighting imagine(const char* path) {
   char buffer[PATH_MAX];
   const std::string_view real = follow_path(path, buffer);
-  if (real.size() < 2 || is_beyond_cluster()) return;
-  const long last = ask_cluster(last_device_memo(devices::PathHash().add(real).whole()));
-  if (last <= 0) return;
-  struct statx file{};
-  const FileName folder{AT_FDCWD, buffer, 0};
+  if (real.size() < 2) return {};
+  const uint64_t hash = devices::PathHash().add(real).whole();
+  struct statx folder{};
   for (size_t end = real.size(); end != 0;) {
     end = real.rfind('/', end - 1);
     buffer[std::max<size_t>(end, 1)] = '\0';
-    if (marked(SYS_statx, AT_FDCWD, buffer, 0, kMountAndTimes, &file) == 0) break;
+    if (marked(SYS_statx, AT_FDCWD, buffer, 0, kMountAndTimes, &folder) == 0) break;
   }
-  if (device_tag(glimpse(file, place_of(folder, file))) ==
-          static_cast<uint64_t>(last & sysv::Memo::kValueMask) ||
-      warned.exchange(true))
-    return;
-  warn(
-      "ftok fails, since this machine lacks a file that another has passed to ftok. Make it on every "
-      "machine, "
-      "or use a shared file system: ",
-      path);
+  const devices::Place place = place_of({AT_FDCWD, buffer, 0}, folder);
+  return {.inode = hash, .reach = place.reach, .device = glimpse(folder, place).device, .path = hash, .bound_from = place.path_on_server};
+}
+
+[[gnu::noinline]] bool is_on_node(const char* path, uint64_t pid) {
+  char buffer[PATH_MAX];
+  const std::string_view real = follow_path(path, buffer);
+  programs::Frame frame{.op = programs::Op::FindFile, .id = static_cast<int32_t>(pid)};
+  frame.length = real.size();
+  return real.size() > 1 && tell_agent(frame, buffer, Need::Essential) == 0;
+}
+
+// The key of a file that this machine lacks, if it is still on the machine that last passed it to ftok. A
+// machine whose own copy is gone has seen its removal, which on Linux would have been the file's end.
+long key_of_missing(const char* path) {
+  static constinit std::atomic<bool> warned = false;  // a client may poll for its server's file
+  if (is_beyond_cluster()) return -ENOENT;
+  const Sighting file = imagine(path);
+  const long last = file.path != 0 ? ask_cluster(last_device_memo(file.path)) : 0;
+  const uint64_t device = last & sysv::Memo::kValueMask & ~kPidMask;
+  if (last < 0 || device == 0 || device == device_tag(file)) return -ENOENT;
+  if (file.reach == Sighting::Reach::Local && file.bound_from == 0 &&
+      (ask_cluster(own_copy_memo(file)) & sysv::Memo::kValueMask) == 0 && is_on_node(path, last & kPidMask)) {
+    const sysv::PathKey found = search_path(file, file.path & kFileKeyMask);
+    if (found.error != 0) return -found.error;
+    if (found.record_lost) warn(kRecordLost, path);
+    given_keys.add(tag_of(file) | found.key);
+    return found.key;
+  }
+  if (!warned.exchange(true)) {
+    warn(
+        "ftok fails, since this machine lacks a file that another has passed to ftok. Unless it was removed, make "
+        "it on every machine, or use a shared file system: ",
+        path);
+  }
+  return -ENOENT;
+}
+
+// Fills in the numbers from which libc's formula makes the key.
+long spell(long key, struct stat& file) {
+  if (key < 0) return key;
+  file.st_ino = key & 0xffff;
+  file.st_dev = key >> 16;
+  return 0;
 }
 
 }  // namespace
@@ -221,20 +264,15 @@ long stat_for_ftok(const char* path, struct stat& file) {
   Sighting sighting;
   if (marked(SYS_stat, path, &file) == -EFAULT) return -EFAULT;
   refresh_names(path);
-  if (const long error = marked(SYS_stat, path, &file)) {
-    if (error == -ENOENT) review_missing(path);
-    return error;
-  }
+  if (const long error = marked(SYS_stat, path, &file))
+    return error == -ENOENT ? spell(key_of_missing(path), file) : error;
   if (const long error = enroll()) return error;
   const std::optional<int64_t> real = key_behind(path, file.st_ino);
   if (const long error = real ? 0 : sight_by_name(AT_FDCWD, path, sighting)) return error;
   const auto [key, doubt] = real ? ClusterKey{*real} : key_of(sighting);
   if (doubt != nullptr) warn(doubt, path);
-  if (key < 0) return key;
-  file.st_ino = key & 0xffff;
-  file.st_dev = key >> 16;
-  given_keys.add(tag_of(sighting) | key);
-  return 0;
+  if (key >= 0) given_keys.add(tag_of(sighting) | key);
+  return spell(key, file);
 }
 
 KS_EXPORT key_t ftok(const char* path, int project) noexcept {

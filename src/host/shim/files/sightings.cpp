@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "abi/path_hash.h"
+#include "shim/files/long_paths.h"
 #include "shim/ipc/exchange.h"
 #include "shim/runtime/descriptors.h"
 #include "shim/runtime/kernel.h"
@@ -106,7 +107,10 @@ long sight(int descriptor, const char* given, Sighting& sighting) {
   std::string_view real = real_path(descriptor, given, buffer);
   sighting = glimpse(file, place);
   if (real.empty() && *given != '\0') {
-    sighting.path = path_substitute(sighting);
+    const std::optional<PathHash> whole =
+        place.reach == Sighting::Reach::Local ? hash_long_path(given, buffer) : std::nullopt;
+    sighting.path = whole ? whole->whole() : path_substitute(sighting);
+    if (whole) sighting.bound_from = place.path_on_server;
     return 0;
   }
   sighting.leaf = PathHash().add(real).leaf();

@@ -263,6 +263,12 @@ bool is_beyond_cluster() {
   return seat != nullptr && seat->was_turned_away;
 }
 
+pid_t first_pid_of_node() {
+  const SignalsBlocked blocked;
+  const Seat* seat = take_seat(Need::Optional);
+  return seat != nullptr ? static_cast<pid_t>(seat->first_pid) : 0;
+}
+
 bool is_of_this_node(pid_t pid) {
   const Seat* seat = own_seat();
   if (seat == nullptr) {

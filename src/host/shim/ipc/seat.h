@@ -48,6 +48,9 @@ void inherit_seat();
 // Whether no agent will serve this thread, as in a nested namespace or a jail. A shortage is no such case.
 bool is_beyond_cluster();
 
+// The lowest pid of this node, or 0 without an agent.
+pid_t first_pid_of_node();
+
 // True without an agent, too.
 bool is_of_this_node(pid_t pid);
 
