@@ -42,8 +42,7 @@ class Broadcast {
     Reply done;
   };
 
-  void begin(const Json& question, Duration patience, Reply done,
-             NodeId only, bool asks_suspects);
+  void begin(const Json& question, Duration patience, Reply done, NodeId only, bool asks_suspects);
   void answer(NodeId asker, uint64_t number, const std::string& question);
   void finish(uint64_t number);
 

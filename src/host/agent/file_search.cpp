@@ -50,7 +50,8 @@ FileSearch::FileSearch(os::EventLoop& loop, node::Node& node, Broadcast& broadca
       broadcast_(broadcast),
       own_shm_(run_dir / warden::kOwnShm),
       threads_(loop),
-      bell_(std::make_shared<os::Fd>(os::must(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot make an eventfd"))),
+      bell_(std::make_shared<os::Fd>(
+          os::must(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot make an eventfd"))),
       watch_(loop.watch(bell_->get(), EPOLLIN | EPOLLET, [this](uint32_t) { advance(); })) {}
 
 void FileSearch::ask(const sysv::Credentials& who, int32_t pid, const std::string& real_path,

@@ -12,7 +12,8 @@ namespace keyspan::agent {
 // Finds out, for ftok, whether another node's machine has a local file.
 class FileSearch {
  public:
-  FileSearch(os::EventLoop& loop, node::Node& node, Broadcast& broadcast, const std::filesystem::path& run_dir);
+  FileSearch(os::EventLoop& loop, node::Node& node, Broadcast& broadcast,
+             const std::filesystem::path& run_dir);
 
   // Asks the node that has `pid`, and waits while that is silent. `done` gets 0, ENOENT or EACCES.
   void ask(const sysv::Credentials& who, int32_t pid, const std::string& real_path,

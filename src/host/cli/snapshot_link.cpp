@@ -23,7 +23,9 @@ constexpr char kHungUp[] =
 }  // namespace
 
 SnapshotLink::SnapshotLink(const std::filesystem::path& run_dir, uint32_t patience_s)
-    : run_dir_(run_dir), patience_(patience_s * 1s), socket_(os::connect_unix(run_dir / admin::kSnapshotsSocket, SOCK_STREAM)) {
+    : run_dir_(run_dir),
+      patience_(patience_s * 1s),
+      socket_(os::connect_unix(run_dir / admin::kSnapshotsSocket, SOCK_STREAM)) {
   if (!socket_)
     throw std::runtime_error(
         fmt::format("no agent is serving at {:?}; see `keyspan status`", run_dir.string()));

@@ -326,7 +326,8 @@ uint32_t Warden::last_pid() const {
 }
 
 void Warden::pass_pids(const std::vector<uint32_t>& highest) const {
-  const uint32_t last = sysv::NamedPids::to_pass(highest, impl_->control_->pids, last_pid(), impl_->control_->restored_pid != 0);
+  const uint32_t last = sysv::NamedPids::to_pass(highest, impl_->control_->pids, last_pid(),
+                                                 impl_->control_->restored_pid != 0);
   if (last <= impl_->control_->restored_pid) return;
   impl_->control_->restored_pid = last;
   os::send_signal(impl_->control_->reaper, kWakeInit);

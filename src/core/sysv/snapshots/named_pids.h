@@ -47,7 +47,8 @@ class NamedPids {
   // Of what highest() gave, the one that a node should go on behind, or 0. It skips half of its range at
   // most, or its own pids would come back soon. One that has used none can go on from any saved node's last
   // pid. `own_last` is then 0.
-  static uint32_t to_pass(const std::vector<uint32_t>& highest, const PidRange& range, uint32_t own_last, bool has_skipped) {
+  static uint32_t to_pass(const std::vector<uint32_t>& highest, const PidRange& range, uint32_t own_last,
+                          bool has_skipped) {
     const uint32_t middle = range.first + range.count / 2;
     const auto is_in_reach = [&](uint32_t pid) {
       return own_last == 0 || (!has_skipped && pid > own_last && pid - own_last < range.count / 2);
@@ -56,7 +57,8 @@ class NamedPids {
     for (const uint32_t marked : highest) {
       const uint32_t pid = marked & ~kLast;
       if (!range.contains(pid)) continue;
-      if (is_in_reach(pid) && (marked & kLast) != 0 && pid + range.count / 32 + kReserve < range.first + range.count)
+      if (is_in_reach(pid) && (marked & kLast) != 0 &&
+          pid + range.count / 32 + kReserve < range.first + range.count)
         last = std::max(last, pid);
       if (pid / kBlock * kBlock < middle) last = std::max(last, std::min(pid, middle - 1));
     }

@@ -478,10 +478,12 @@ Done ShardSnapshots::adopt(const Adopt& order, const StepContext& context) {
             return done;
           },
           [&](const snapshot::Maker& maker) {
-            return amend_segment(maker.segment, [&](Segment& segment) { segment.restore_maker({maker.ip, maker.port}); });
+            return amend_segment(maker.segment,
+                                 [&](Segment& segment) { segment.restore_maker({maker.ip, maker.port}); });
           },
           [&](const snapshot::FirstValue& first) {
-            return amend_segment(first.segment, [&](Segment& segment) { segment.restore_first_value(first.value); });
+            return amend_segment(first.segment,
+                                 [&](Segment& segment) { segment.restore_first_value(first.value); });
           },
           [&](const snapshot::LastIds& last) {
             restore->second.last_ids[static_cast<Kind>(last.kind)] = last.ids;

@@ -60,7 +60,9 @@ sysv::Memo last_device_memo(uint64_t path) {
 
 constexpr uint64_t kPidMask = (1 << 22) - 1;
 
-uint64_t device_tag(const Sighting& file) { return sysv::digest(file.device) & sysv::Memo::kValueMask & ~kPidMask; }
+uint64_t device_tag(const Sighting& file) {
+  return sysv::digest(file.device) & sysv::Memo::kValueMask & ~kPidMask;
+}
 
 // Has a value once ftok has found a file at the path on this machine.
 sysv::Memo own_copy_memo(const Sighting& file, uint64_t value = 0) {
@@ -185,7 +187,11 @@ void warn_once(const char* path) {
     if (marked(SYS_statx, AT_FDCWD, buffer, 0, kMountAndTimes, &folder) == 0) break;
   }
   const devices::Place place = place_of({AT_FDCWD, buffer, 0}, folder);
-  return {.inode = hash, .reach = place.reach, .device = glimpse(folder, place).device, .path = hash, .bound_from = place.path_on_server};
+  return {.inode = hash,
+          .reach = place.reach,
+          .device = glimpse(folder, place).device,
+          .path = hash,
+          .bound_from = place.path_on_server};
 }
 
 [[gnu::noinline]] bool is_on_node(const char* path, uint64_t pid) {
@@ -215,7 +221,8 @@ long key_of_missing(const char* path) {
   }
   if (!warned.exchange(true)) {
     warn(
-        "ftok fails, since this machine lacks a file that another has passed to ftok. Unless it was removed, make "
+        "ftok fails, since this machine lacks a file that another has passed to ftok. Unless it was removed, "
+        "make "
         "it on every machine, or use a shared file system: ",
         path);
   }

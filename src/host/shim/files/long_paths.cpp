@@ -36,7 +36,8 @@ class Folder {
 
   // These two give nothing if they fail.
   std::string_view path(Buffer& buffer) const {
-    const long size = marked(SYS_readlink, NumberedPath("/proc/thread-self/fd/", get(), "").text, buffer, sizeof(buffer));
+    const long size =
+        marked(SYS_readlink, NumberedPath("/proc/thread-self/fd/", get(), "").text, buffer, sizeof(buffer));
     return failed(size) ? std::string_view() : std::string_view(buffer, size);
   }
 
@@ -96,7 +97,7 @@ std::optional<PathHash> hash_long_path(const char* given, Buffer& buffer) {
   if (Folder(AT_FDCWD, "/").path(buffer).empty() || !go_to(folder, given, buffer, leaf)) return std::nullopt;
   PathHash hash;
   size_t levels = 0;
-  for (Folder above(folder.get(), "."); ; above.enter(".."), ++levels) {
+  for (Folder above(folder.get(), ".");; above.enter(".."), ++levels) {
     if (!above.is_open()) return std::nullopt;
     const std::string_view path = above.path(buffer);
     hash.add(path);
