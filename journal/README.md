@@ -854,3 +854,6 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [`timeout` still signals twice if the first thread blocks SIGTERM](bugs/timeout-twice-with-signal-thread.md)
 - [A firewall test sometimes needed no new connection](bugs/firewall-test-needed-no-dial.md)
 - [A stop ended a sleeper that a third call had shown to be served](bugs/stop-undoes-wake.md)
+- [A snapshot or a restore on a cut-off node waited for ever](bugs/cut-off-snapshot-waits.md)
+- [Machines got different keys for a very long path](bugs/long-path-keys-differ.md)
+- [An owner cannot restore a snapshot that has a guest's object](bugs/snapshot-owner-cannot-restore.md)
