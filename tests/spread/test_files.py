@@ -180,12 +180,26 @@ def test_asynchronous_requests_have_their_own_offsets(cluster, folder):
     """)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: spread-file-lacks-calls")
-def test_asynchronous_requests_move_a_pipes_bytes(cluster, folder):
+@pytest.mark.parametrize("first", ["pass", pytest.param("import _thread; _thread.start_new_thread(libc.pause, ())", marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue: spread-file-lacks-calls"))], ids=["alone", "with_threads"])
+def test_asynchronous_requests_move_a_pipes_bytes(cluster, folder, first):
     agree(cluster, folder, f"""
         out, into = os.pipe(); os.write(into, b"01234"); os.close(into)
         wait(start('''{SUBMIT}
-        submit(0, 0, 0); submit(1, 1, 0); say(os.read(0, 2)); submit(0, 0, 0); submit(0, 0, 0)''', lambda: os.dup2(out, 0)))
+        {first}; submit(0, 0, 0); submit(1, 1, 0); say(os.read(0, 2)); submit(0, 0, 0); submit(0, 0, 0)''', lambda: os.dup2(out, 0)))
+    """)
+
+
+def test_a_request_that_the_ring_has_no_room_for_takes_nothing_from_a_pipe(cluster, folder):
+    agree(cluster, folder, f"""
+        out, into = os.pipe(); os.write(into, b"0123456789"); os.close(into)
+        wait(start('''{SUBMIT}
+        def submit_all(*files):
+            requests = [struct.pack("20xI2Q24x", file, ctypes.addressof(text), 2) for file in files]
+            return libc.syscall(209, context, len(files), (ctypes.c_char_p * len(files))(*requests))
+        null = os.open("/dev/null", 0); say(submit_all(null, 0, 0, 99, 0), text.value)
+        while submit_all(*[null] * 99) > 0: pass
+        say(submit_all(0), ctypes.get_errno(), read_all(0))''', lambda: (os.dup2(out, 0), os.sched_setaffinity(0, [min(os.sched_getaffinity(0))]))))
     """)
 
 
@@ -272,6 +286,18 @@ def test_a_loose_file_takes_the_usual_calls(cluster, folder):
     """, "--loose-files")
 
 
+def test_a_loose_file_is_shared_memory_within_one_machine(cluster, folder):
+    agree(cluster, folder, """
+        import mmap
+        os.dup2(os.open("data", os.O_RDWR | os.O_CREAT), 9); os.write(9, b"0123"); pages = mmap.mmap(9, 0); alarm(30)
+        pid = start_ready('''
+        import mmap
+        libc.lockf(os.open("data", os.O_RDWR), 1, 0); pages = mmap.mmap(9, 0); pages[:1] = b"w"; ready()
+        sigwait([SIGRTMIN]); os.pwrite(9, b"p", 2); say(pages[:], os.pread(9, 9, 0))''')
+        say(pages[:], libc.lockf(9, 2, 0)); pages[1:2] = b"m"; os.kill(pid, SIGRTMIN); say(wait(pid))
+    """, "--loose-files")
+
+
 def test_a_lock_on_a_loose_file_outlasts_the_worker_that_took_it(cluster, folder):
     agree(cluster, folder, """
         os.dup2(os.open("lock", os.O_WRONLY | os.O_CREAT), 9)
@@ -284,4 +310,12 @@ def test_a_workers_record_lock_on_its_log_is_its_own(cluster, folder):
     agree(cluster, folder, """
         log = os.open("log", os.O_WRONLY | os.O_CREAT)
         wait(start("say(libc.lockf(9, 2, 0), libc.lockf(os.open('log', os.O_WRONLY), 2, 0))", lambda: os.dup2(log, 9)))
+    """)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: spread-file-lacks-calls")
+def test_a_worker_copies_its_input_to_a_log_that_it_has_opened_again(cluster, folder):
+    agree(cluster, folder, """
+        wait(start("say(libc.sendfile(os.open('/dev/fd/9', os.O_WRONLY), 0, None, 5))",
+                   lambda: (os.dup2(os.open("worker", 0), 0), os.dup2(os.open("log", os.O_WRONLY | os.O_CREAT), 9))))
     """)

@@ -133,8 +133,27 @@ JOBS = {
         os.{leave}(); pthread_sigmask(SIG_BLOCK, [SIGUSR1, SIGUSR2])
         if child := os.fork(): os.kill(0, SIGUSR2); ready()
         say(sigwait([SIGUSR1]), sigwait([SIGUSR2])); child and os.wait()''', lambda: os.setpgid(0, leader))
-            say(os.getpgid(pid) == pid, os.getsid(pid) == pid); os.killpg(leader, SIGKILL); wait(leader)
+            say(os.getpgid(pid) == leader); os.killpg(leader, SIGKILL); wait(leader)
             libc.killpg(pid, SIGUSR1); say(wait(pid))
+    """,
+    "a_master_signals_the_group_that_getpgid_gives_for_its_worker": """
+        os.setpgrp(); pthread_sigmask(SIG_BLOCK, [SIGUSR1, SIGUSR2])
+        pid = start_ready('''
+        os.setpgrp()
+        if child := os.fork(): ready()
+        sigwait([SIGUSR2]); say(SIGUSR1 in sigpending()); child and os.wait()''')
+        os.killpg(os.getpgid(pid), SIGUSR1); os.killpg(pid, SIGUSR2); say(wait(pid), SIGUSR1 in sigpending())
+    """,
+    "a_worker_leaves_its_child_in_the_old_group": """
+        if not (leader := os.fork()): pause()
+        os.setpgid(leader, 0)
+        pid = start_ready("os.fork() or pause(); os.setpgrp(); ready(); say(os.wait()[1])", lambda: os.setpgid(0, leader))
+        os.killpg(leader, SIGKILL); wait(leader); say(wait(pid))
+    """,
+    "an_orphaned_group_gets_no_sigcont": """
+        os.setsid() if not os.fork() else os._exit(os.wait()[1])
+        pthread_sigmask(SIG_BLOCK, [SIGCONT])
+        wait(start("raise_signal(SIGTSTP); say(SIGCONT in sigpending())", lambda: signal(SIGTSTP, SIG_DFL)))
     """,
     "a_workers_new_group_signals_only_itself_and_names_the_sender": """
         out, into = pipe()
@@ -160,7 +179,9 @@ def delayed():
         yield made
 
 
-OPEN = {"a_worker_that_leaves_its_group_gets_only_the_new_ones_signals":
+OPEN = {"an_orphaned_group_gets_no_sigcont":
+        pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: spread-tstp-stops-orphan"),
+        "a_worker_leaves_its_child_in_the_old_group":
         pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: spread-old-group-kills")}
 
 

@@ -195,6 +195,24 @@ def test_the_bytes_of_a_splice_that_fails_unforeseen_can_be_read(cluster, folder
     """)
 
 
+def test_a_splice_that_fails_between_forwarded_files_takes_nothing(cluster, folder):
+    agree(cluster, folder, """
+        out, into = os.pipe(); os.write(into, b"abcdef"); os.close(into)
+        sealed = os.memfd_create("", os.MFD_ALLOW_SEALING | os.MFD_CLOEXEC); libc.fcntl(sealed, 1033, 8)
+        wait(start("say(libc.splice(0, None, 2, None, 4, 0), ctypes.get_errno())", lambda: (os.dup2(out, 0), os.dup2(sealed, 2))))
+        say(read_all(out))
+    """)
+
+
+@pytest.mark.parametrize("sink", ["9", pytest.param("os.pipe()[1]", marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue: spread-splice-comes-short"))], ids=["forwarded", "own"])
+def test_a_splice_fills_a_pipe_that_is_not_empty(cluster, folder, sink):
+    agree(cluster, folder, f"""
+        (out, into), (_, sink) = os.pipe(), os.pipe(); os.write(into, bytes(20000))
+        wait(start("os.write(sink := {sink}, b'.'); say(os.splice(0, sink, 30000))", lambda: (os.dup2(out, 0), os.dup2(sink, 9))))
+    """)
+
+
 def test_a_splice_that_waits_takes_nothing_for_a_reader_that_has_gone(cluster, folder):
     agree(cluster, folder, """
         out, into = os.pipe()

@@ -220,10 +220,43 @@ def test_a_worker_that_polls_a_terminal_takes_nothing(cluster, folder):
     """)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: spread-file-lacks-calls")
-def test_a_worker_maps_a_forwarded_file(cluster, folder):
+def test_a_worker_reads_and_sets_its_terminals_modes(cluster, folder):
     agree(cluster, folder, """
-        log = os.open("log", os.O_RDWR | os.O_CREAT)
+        import termios
+        keys, terminal = os.openpty(); termios.tcsetwinsize(keys, (7, 99))
+        wait(start('''
+        import termios, tty
+        say([os.isatty(each) for each in (0, 1, 2, os.dup(0))], os.get_terminal_size(2), termios.tcgetattr(0))
+        termios.tcdrain(2); termios.tcflush(0, termios.TCIFLUSH); tty.setraw(0); say(libc.ioctl(0, termios.TCGETS, 8), ctypes.get_errno())
+        ''', lambda: (os.dup2(terminal, 0), os.dup2(terminal, 2))))
+        say(termios.tcgetattr(terminal))
+    """)
+
+
+def test_libc_writes_each_line_to_a_terminal_at_once(cluster, folder):
+    agree(cluster, folder, """
+        keys, terminal = os.openpty()
+        wait(start("libc.puts(b'line'); os._exit(0)", lambda: os.dup2(terminal, 1)))
+        os.write(terminal, b"end\\n"); say(open(keys, "rb").readline())
+    """)
+
+
+def test_a_worker_in_the_background_stops_before_it_sets_its_terminals_modes(cluster, folder):
+    agree(cluster, folder, """
+        import termios
+        os.setsid() if not os.fork() else os._exit(os.wait()[1])
+        keys, terminal = os.openpty(); libc.ioctl(terminal, termios.TIOCSCTTY, 0); signal(SIGHUP, SIG_IGN)
+        pid = start("import tty; os.isatty(0) and tty.setraw(0)", lambda: (os.setpgrp(), signal(SIGTTOU, SIG_DFL), os.dup2(terminal, 0)))
+        say(status := wait(pid, os.WUNTRACED), termios.tcgetattr(terminal))
+        if status: os.tcsetpgrp(terminal, pid); os.kill(pid, SIGCONT); say(wait(pid), termios.tcgetattr(terminal))
+    """)
+
+
+@pytest.mark.parametrize("change", ["", pytest.param("os.remove('log'); open('log', 'w')", marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue: spread-file-lacks-calls"))], ids=["named", "replaced"])
+def test_a_worker_maps_a_forwarded_file(cluster, folder, change):
+    agree(cluster, folder, f"""
+        log = os.open("log", os.O_RDWR | os.O_CREAT); {change}
         wait(start("say(libc.mmap(None, 4096, 3, 1, 2, 0) == -1)", lambda: os.dup2(log, 2)))
     """)
 

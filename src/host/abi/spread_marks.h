@@ -2,6 +2,8 @@
 
 // How the shim learns of spread workers; see journal/decisions/spreading-workers.md. Needs no C++ runtime.
 
+#include <linux/limits.h>
+
 #include <cstdint>
 
 namespace keyspan::spread {
@@ -37,6 +39,14 @@ inline constexpr char kKeyAttribute[] = "user.keyspan.key";
 struct FileIdentity {
   uint64_t device = 0;
   uint64_t inode = 0;
+};
+
+// A file has this one only if the real file is on a disk of the worker's own machine.
+inline constexpr char kPlaceAttribute[] = "user.keyspan.place";
+
+struct FilePlace {
+  FileIdentity identity;  // as the kernel gives it
+  char path[PATH_MAX] = {};
 };
 
 }  // namespace keyspan::spread

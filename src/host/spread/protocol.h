@@ -190,7 +190,18 @@ struct Flow {
 
 // For the stand-in to make on a pipe, terminal or socket. It gives EAGAIN in place of waiting.
 struct PipeCall {
-  enum class Verb : uint8_t { Read, Peek, PutBack, Write, Poll, CountUnread, CountReady, GetSize, SetSize };
+  enum class Verb : uint8_t {
+    Read,
+    Peek,
+    PutBack,
+    Write,
+    Poll,
+    CountUnread,
+    CountReady,
+    GetSize,
+    SetSize,
+    Control
+  };
 
   uint64_t number = 0;
   Verb verb{};
@@ -198,8 +209,9 @@ struct PipeCall {
   uint32_t size = 0;
   bool may_stop = false;  // the caller heeds the signal that a terminal has for the background
   std::string bytes;
+  uint32_t request = 0;  // of a Control, which is a terminal's ioctl on the bytes, or else on the size
 
-  KS_FIELDS(number, verb, stream, size, may_stop, bytes)
+  KS_FIELDS(number, verb, stream, size, may_stop, bytes, request)
 };
 
 // For the stand-in to make on one of its regular files, after it has acted on all earlier messages.
@@ -212,6 +224,7 @@ struct FileCall {
     Read,
     Collect,
     Write,
+    Splice,  // into a pipe too
     Seek,
     Status,
     Key,
@@ -232,12 +245,13 @@ struct FileCall {
   int32_t descriptor = -1;
   int64_t offset = 0;  // in a read or write, -1 for the file's own
   uint64_t size = 0;   // in a Collect or Write, of the pieces that have been collected for it
-  int32_t flags = 0;   // the file's, a seek's origin, or a mode
+  int32_t flags = 0;   // the file's, a seek's origin, a mode, or the stream that a splice reads
   std::string bytes;
   uint64_t size_limit = 0;  // the caller's RLIMIT_FSIZE, if the file may grow
 
+  bool writes() const { return verb == Verb::Write || verb == Verb::Splice; }
   bool may_grow() const {
-    return verb == Verb::Write || verb == Verb::Truncate || verb == Verb::Allocate || verb == Verb::Reserve;
+    return writes() || verb == Verb::Truncate || verb == Verb::Allocate || verb == Verb::Reserve;
   }
   KS_FIELDS(number, verb, descriptor, offset, size, flags, bytes, size_limit)
 };
@@ -266,6 +280,13 @@ struct DeathSignalCall {
   uint64_t signal = 0;
 
   KS_FIELDS(number, sets, signal)
+};
+
+// The worker is about to make a process group of its own, so the stand-in is to leave the old one too.
+struct LeaveGroupCall {
+  uint64_t number = 0;
+
+  KS_FIELDS(number)
 };
 
 struct FileAnswer {
@@ -381,6 +402,6 @@ struct Abandoned {
 
 using Message = std::variant<Launch, Started, Refused, Data, Flow, Signal, Kill, Done, Flush, Adopted,
                              Stopped, Ended, Taken, Abandoned, Sync, Entered, FileCall, FileAnswer, LockCall,
-                             PipeCall, DeathSignalCall, Heir, Detoured, DetourEnded>;
+                             PipeCall, DeathSignalCall, Heir, Detoured, DetourEnded, LeaveGroupCall>;
 
 }  // namespace keyspan::spread

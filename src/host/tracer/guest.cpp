@@ -1,5 +1,6 @@
 #include "tracer/guest.h"
 
+#include <asm/termbits.h>
 #include <fcntl.h>
 #include <linux/aio_abi.h>
 #include <linux/audit.h>
@@ -51,6 +52,20 @@ constexpr Hold kHolds[] = {
     {{SYS_fcntl, {{1, ~0U, F_SETFL}}}, kExact},
     {{SYS_fcntl, {{1, ~0U, F_GETPIPE_SZ}}}, kPipe},
     {{SYS_fcntl, {{1, ~0U, F_SETPIPE_SZ}}}, kPipe},
+    {{SYS_ioctl, {{1, ~0U, TCGETS}}}, Guest::kTerminal},
+    {{SYS_ioctl, {{1, ~0U, TCSETS}}}, Guest::kTerminal},
+    {{SYS_ioctl, {{1, ~0U, TCSETSW}}}, Guest::kTerminal},
+    {{SYS_ioctl, {{1, ~0U, TCSETSF}}}, Guest::kTerminal},
+    {{SYS_ioctl, {{1, ~0U, TCGETS2}}}, Guest::kTerminal},
+    {{SYS_ioctl, {{1, ~0U, TCSETS2}}}, Guest::kTerminal},
+    {{SYS_ioctl, {{1, ~0U, TCSETSW2}}}, Guest::kTerminal},
+    {{SYS_ioctl, {{1, ~0U, TCSETSF2}}}, Guest::kTerminal},
+    {{SYS_ioctl, {{1, ~0U, TCSBRK}}}, Guest::kTerminal},
+    {{SYS_ioctl, {{1, ~0U, TCFLSH}}}, Guest::kTerminal},
+    {{SYS_ioctl, {{1, ~0U, TIOCGWINSZ}}}, Guest::kTerminal},
+    // libc's standard input and output go by lines only on a device.
+    {{SYS_fstat, {{0, ~1U, 0}}}, Guest::kTerminal},
+    {{SYS_newfstatat, {{0, ~1U, 0}}}, Guest::kTerminal},
     {{SYS_poll}, kExactPipe, Family::Poll},
     {{SYS_ppoll}, kExactPipe, Family::Poll},
     {{SYS_select}, kExactPipe, Family::Poll},
@@ -72,6 +87,8 @@ constexpr Hold kHolds[] = {
     {{SYS_setregid}, kExact, Family::Process},
     {{SYS_setresuid}, kExact, Family::Process},
     {{SYS_setresgid}, kExact, Family::Process},
+    {{SYS_setsid}, kExact, Family::Process},
+    {{SYS_setpgid}, kExact, Family::Process},
     // A handler that restarts no call could give a held call EINTR, so it makes its process traced.
     {{SYS_rt_sigaction}, kExact},
 };
@@ -155,7 +172,7 @@ std::pair<int, int> Guest::ends_of_splice(const SystemCall& call) {
   return {words[0], words[call.number == SYS_tee ? 1 : 2]};
 }
 
-void Guest::add_stream(File file, uint32_t stream, Kind kind) {
+void Guest::add_stream(File file, uint32_t stream, uint8_t kind) {
   streams[file] = {stream, kind};
   kinds |= kind;
 }

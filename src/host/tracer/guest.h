@@ -28,7 +28,14 @@ struct Guest {
   using Streams = std::bitset<64>;
 
   // What a forwarded file is to the worker. These are bits. The last is no file, and every worker has it.
-  enum Kind : uint8_t { kRegular = 1, kInput = 2, kOutput = 4, kFastOutput = 8, kParent = 16 };
+  enum Kind : uint8_t {
+    kRegular = 1,
+    kInput = 2,
+    kOutput = 4,
+    kFastOutput = 8,
+    kTerminal = 16,
+    kParent = 32
+  };
 
   // From the tracer to the runner, with the listener. The runner answers it.
   struct HeldCall {
@@ -45,7 +52,7 @@ struct Guest {
   static bool is_splice(const programs::SystemCall& call);                      // or one of its kin
   static std::pair<int, int> ends_of_splice(const programs::SystemCall& call);  // its source and its sink
 
-  void add_stream(File file, uint32_t stream, Kind kind);
+  void add_stream(File file, uint32_t stream, uint8_t kind);
 
   // A filter sees only a descriptor's number, and any number may become a copy of a forwarded file. So it
   // holds these calls on every descriptor, and the tracer lets those go that concern none.
@@ -61,7 +68,7 @@ struct Guest {
 
   // These do not change once the tracer has started.
   uint8_t kinds = kParent;
-  std::map<File, std::pair<uint32_t, Kind>> streams;
+  std::map<File, std::pair<uint32_t, uint8_t>> streams;
 };
 
 // Empty if it cannot be read.

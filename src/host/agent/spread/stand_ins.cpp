@@ -148,6 +148,7 @@ void StandIns::vet(Worker& worker) {
   launch.rights.proc_options = proc_options_;
   if (launch.rights.space.empty()) throw std::runtime_error("its key space is unknown");
   worker.witness = context_.server.host_thread(launch.witness);
+  worker.witness_group = launch.witness;
   worker.host_group = getpgid(worker.who.host_pid);
   worker.group = programs::proc::status(worker.who.host_pid).value_or(programs::proc::Status{}).group;
   context_.show_to_shims();

@@ -62,7 +62,8 @@ class StandIns final : programs::ProcessObserver {
     spread::Plan plan;
     pid_t witness = 0;
     pid_t heir = 0;
-    int32_t group = 0;  // as the node numbers it
+    int32_t group = 0;          // as the node numbers it
+    int32_t witness_group = 0;  // likewise; see spread::LeaveGroupCall
     pid_t host_group = 0;
     Placer::Place place;
     std::optional<Origin> host;  // while anything of it may run there

@@ -74,7 +74,9 @@ void StandIns::flush_signals(int32_t target, int32_t sender, std::function<void(
     senders_group = ended != nullptr ? ended->host_group : getpgid(process);
   }
   for (const auto& [number, worker] : away_) {
-    if (target == 0 ? worker->host_group == senders_group : -worker->group == target) flush(*worker);
+    if (target == 0 ? worker->host_group == senders_group
+                    : -worker->group == target || worker->witness_group == -int64_t{target})
+      flush(*worker);
   }
 }
 

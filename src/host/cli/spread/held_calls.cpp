@@ -11,7 +11,7 @@ namespace keyspan::spread {
 using tracer::Guest;
 
 HeldCalls::HeldCalls(const Launch& launch, Guest& guest, OriginCalls& origin, FileCalls& files,
-                     PipeCalls& pipes, std::optional<RemoteFiles>& remote_files,
+                     PipeCalls& pipes, LocalPipes& local_pipes, std::optional<RemoteFiles>& remote_files,
                      std::function<void(const HeldCall&)> serve_process)
     : launch_(launch),
       guest_(guest),
@@ -20,16 +20,17 @@ HeldCalls::HeldCalls(const Launch& launch, Guest& guest, OriginCalls& origin, Fi
       pipes_(pipes),
       remote_files_(remote_files),
       serve_process_(std::move(serve_process)),
-      splices_(launch, guest, origin, std::bind_front(&HeldCalls::serve_on, this)),
+      splices_(launch, guest, origin, local_pipes, std::bind_front(&HeldCalls::serve_on, this)),
       has_fast_pipes_(Plan::parse(launch.plan).value_or(Plan{}).fast_pipes) {}
 
 void HeldCalls::add(uint32_t stream, Guest::File identity) const {
   const OpenFile& file = launch_.files[stream];
-  guest_.add_stream(identity, stream,
-                    file.is_regular() ? Guest::kRegular
-                    : file.is_input() ? Guest::kInput
-                    : has_fast_pipes_ ? Guest::kFastOutput
-                                      : Guest::kOutput);
+  const Guest::Kind kind = file.is_regular() ? Guest::kRegular
+                           : file.is_input() ? Guest::kInput
+                           : has_fast_pipes_ ? Guest::kFastOutput
+                                             : Guest::kOutput;
+  const bool is_terminal = file.is_terminal && kind != Guest::kFastOutput;
+  guest_.add_stream(identity, stream, kind | (is_terminal ? Guest::kTerminal : 0));
 }
 
 bool HeldCalls::serve(int tracer) {
@@ -55,14 +56,17 @@ bool HeldCalls::serve(int tracer) {
   return true;
 }
 
-// The kernel brings the requests on regular files to RemoteFiles.
+// The kernel brings the requests on regular files to RemoteFiles, and makes late output of writes to
+// pipes. A read would get the mark, so the shim makes that; see shim/files/forwarded.h.
 void HeldCalls::serve_submission(const HeldCall& call, Guest::Streams streams) {
   for (uint32_t stream = 0; stream < launch_.files.size(); ++stream) {
     if (!streams[stream]) continue;
-    if (!remote_files_ || !launch_.files[stream].is_regular()) return call.answer(-EINVAL);
+    if (launch_.files[stream].is_input()) return call.answer(-EINVAL);
+    if (!remote_files_ || !launch_.files[stream].is_regular()) continue;
     remote_files_->forget_size(stream);
+    streams.reset(stream);
   }
-  call.answer();
+  streams.any() ? pipes_.serve_poll(call, streams) : call.answer();
 }
 
 // False if the call is not about an open file's flags. A change is made to the real file's, and then to ours.

@@ -11,7 +11,7 @@ namespace keyspan::spread {
 class HeldCalls {
  public:
   HeldCalls(const Launch& launch, tracer::Guest& guest, OriginCalls& origin, FileCalls& files,
-            PipeCalls& pipes, std::optional<RemoteFiles>& remote_files,
+            PipeCalls& pipes, LocalPipes& local_pipes, std::optional<RemoteFiles>& remote_files,
             std::function<void(const HeldCall&)> serve_process);
 
   // Call it for each forwarded file, before the tracer starts.

@@ -93,7 +93,6 @@ void LocalPipes::catch_up(bool is_last) {
   }
 }
 
-// Sends a piece of late output, or else the close. False if there is neither.
 bool LocalPipes::pass_on(uint32_t stream) {
   Pipe& pipe = pipes_.at(stream);
   pollfd news{pipe.end.get(), static_cast<short>(pipe.is_marked ? 0 : POLLIN)};

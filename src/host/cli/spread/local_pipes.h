@@ -14,7 +14,8 @@ namespace keyspan::spread {
 // reads and writes, so these only show it the real file's readiness, and show the runner when it has closed
 // its last copy. A page of zeros, the mark, makes an input readable or an output full.
 //
-// With --fast-pipes a write does go into its pipe. That late output is sent on in the pieces that it came in.
+// With --fast-pipes or io_submit, a write does go into its pipe. That late output is sent on in the pieces
+// that it came in.
 class LocalPipes {
  public:
   explicit LocalPipes(Channel& channel) : channel_(channel) {}
@@ -41,6 +42,9 @@ class LocalPipes {
   void watch(std::vector<pollfd>& watched) const;
   void serve(std::span<const pollfd> polled);
 
+  // Sends a piece of late output, or else the close. False if there is neither.
+  bool pass_on(uint32_t stream);
+
   // Sends the late output and the closes so far. Unless `is_last`, it skips those whose readers are far
   // behind.
   void catch_up(bool is_last);
@@ -60,7 +64,6 @@ class LocalPipes {
   };
 
   static void show(Pipe& pipe, uint32_t events);
-  bool pass_on(uint32_t stream);
 
   Channel& channel_;
   std::map<uint32_t, Pipe> pipes_;

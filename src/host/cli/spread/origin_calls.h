@@ -22,7 +22,7 @@ class OriginCalls {
   template <class Call = FileCall>
   uint64_t ask(pid_t thread, Call call, Done done) {
     if constexpr (std::is_same_v<Call, FileCall>) {
-      if (call.verb == FileCall::Verb::Write) written_.insert(call.descriptor);
+      if (call.writes()) written_.insert(call.descriptor);
       if (call.may_grow()) call.size_limit = thread == 0 ? RLIM_INFINITY : size_limit_of(thread);
     }
     call.number = add(thread, std::move(done));

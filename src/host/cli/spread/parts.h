@@ -38,6 +38,7 @@ struct KernelAction {
 // The shim's fstat would ask the cluster for a device number.
 struct stat status_of(int file);
 FileId id_of(int file);
+std::optional<dev_t> device_here(const FileId& id);  // unless it is another machine's, or a server's
 
 // For the runner's child, which is in the node and still root. `pipes` has the worker's end for each pipe
 // that is forwarded, and `remote_files` is RemoteFiles::folder(). If it cannot become the worker, it writes

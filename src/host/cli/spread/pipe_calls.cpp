@@ -1,5 +1,9 @@
 #include "cli/spread/pipe_calls.h"
 
+#include <asm/termbits.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
+
 #include <csignal>
 
 #include "cli/spread/thread_state.h"
@@ -26,9 +30,36 @@ bool may_wait(const HeldCall& call, const OpenFile& file, const FileAnswer& late
                                latest));
 }
 
+// Of what a terminal's ioctl points to. 0 if it takes a number.
+size_t size_of_argument(uint32_t request) {
+  if (request == TIOCGWINSZ) return sizeof(winsize);
+  return request >= TCGETS && request <= TCSETSF ? sizeof(termios) : _IOC_SIZE(request);
+}
+
+// It keeps the local pipe's numbers. By the real ones, ttyname could find a stranger's terminal here.
+void describe_terminal(const HeldCall& call) {
+  const auto& words = call.arguments;
+  if (char path = 0; call.number == SYS_newfstatat) {
+    const bool is_read = words[1] == 0 || tracer::peek(call.thread(), words[1], &path, 1);
+    if (!is_read || path != 0 || (words[3] & AT_EMPTY_PATH) == 0) return call.answer();
+  }
+  struct stat status{};
+  const os::Fd pipe =
+      os::open_proc(call.thread(), "fd/" + std::to_string(static_cast<int>(words[0])), O_PATH);
+  if (fstatat(pipe.get(), "", &status, AT_EMPTY_PATH | AT_STATX_DONT_SYNC) != 0 ||
+      !S_ISFIFO(status.st_mode) || !call.is_alive())
+    return call.answer();
+  status.st_mode = S_IFCHR | (status.st_mode & ACCESSPERMS);
+  const long address = words[call.number == SYS_fstat ? 1 : 2];
+  call.answer(tracer::poke(call.thread(), address, &status, sizeof status) ? 0 : -EFAULT);
+}
+
 }  // namespace
 
 void PipeCalls::serve(const HeldCall& call, uint32_t stream) {
+  if (call.number == SYS_fstat || call.number == SYS_newfstatat) return describe_terminal(call);
+  if (call.number == SYS_ioctl && static_cast<int>(call.arguments[1]) != FIONREAD)
+    return control_terminal(call, stream);
   if (call.number == SYS_ioctl || call.number == SYS_fcntl) return control(call, stream);
   // The local pipe has Linux's answer to these.
   if (call.size() == 0 || call.offset() || call.is_read() != launch_.files[stream].is_input())
@@ -45,6 +76,32 @@ void PipeCalls::control(const HeldCall& call, uint32_t stream) {
   const PipeCall made{.verb = verb, .stream = stream, .size = static_cast<uint32_t>(call.arguments[2])};
   origin_.ask(call.thread(), made, [=](const FileAnswer& got) {
     verb == Verb::CountUnread ? call.answer_at(call.arguments[2], got.result) : call.answer(got.result);
+  });
+}
+
+void PipeCalls::control_terminal(const HeldCall& call, uint32_t stream) {
+  const auto request = static_cast<uint32_t>(call.arguments[1]);
+  const long argument = call.arguments[2];
+  const size_t size = size_of_argument(request);
+  const bool asks = request == TCGETS || request == TCGETS2 || request == TIOCGWINSZ;
+  PipeCall made{.verb = Verb::Control,
+                .stream = stream,
+                .size = static_cast<uint32_t>(argument),
+                .may_stop = !asks && (ThreadState(call.thread()).unheeded() & signal_bit(SIGTTOU)) == 0,
+                .bytes = std::string(size, '\0'),
+                .request = request};
+  if (!asks && size != 0 && !tracer::peek(call.thread(), argument, made.bytes.data(), size))
+    return call.answer(-EFAULT);
+  origin_.ask(call.thread(), std::move(made), [=, this](const FileAnswer& got) {
+    if (!call.is_alive()) return;
+    if (got.result == -EAGAIN) {  // see end_if_interrupted
+      return ThreadState(call.thread()).sleeps_deeply() ? call.answer(os::kRestartIfAsked)
+                                                        : control_terminal(call, stream);
+    }
+    if (!asks || got.result < 0) return call.answer(got.result);
+    call.answer(got.bytes.size() == size && tracer::poke(call.thread(), argument, got.bytes.data(), size)
+                    ? 0
+                    : -EFAULT);
   });
 }
 

@@ -43,6 +43,7 @@ class PipeCalls {
   };
 
   void control(const HeldCall& call, uint32_t stream);
+  void control_terminal(const HeldCall& call, uint32_t stream);
   void advance(uint32_t stream);
   void attempt(uint32_t stream, const Transfer& transfer);
   void ask(const Transfer& transfer, PipeCall made, const OriginCalls::Done& done);

@@ -65,6 +65,12 @@ int64_t RealFiles::run(FileCall& call, std::string& bytes) {
           pwritev2(file, parts, 2, call.offset, (call.flags & O_APPEND) != 0 ? RWF_APPEND : 0);
       return size < 0 ? -errno : size;
     }
+    case Verb::Splice: {
+      const std::optional<int> source = pipes_.source_for_splice(call.flags);
+      if (!source) return -EINVAL;
+      return shim::raw(SYS_splice, *source, nullptr, file, call.offset < 0 ? nullptr : &call.offset,
+                       call.size, SPLICE_F_NONBLOCK);
+    }
     case Verb::Seek:
       return marked(SYS_lseek, file, call.offset, call.flags);
     case Verb::Status:

@@ -65,6 +65,11 @@ int64_t RealPipes::run(PipeCall& call, std::string& bytes) {
       return marked(SYS_fcntl, file, F_GETPIPE_SZ);
     case Verb::SetSize:
       return marked(SYS_fcntl, file, F_SETPIPE_SZ, call.size);
+    case Verb::Control:
+      bytes = std::move(call.bytes);
+      return control_terminal(file, call.request,
+                              bytes.empty() ? call.size : reinterpret_cast<uintptr_t>(bytes.data()),
+                              call.may_stop);
   }
   return -EINVAL;
 }
@@ -140,6 +145,11 @@ void RealPipes::tell(uint32_t stream, uint32_t events) {
   Pipe& pipe = pipes_.at(stream);
   if (std::exchange(pipe.told, events) != events || pipe.unreported >= kReportedAtATime)
     send_(Flow{stream, events, std::exchange(pipe.unreported, 0)});
+}
+
+std::optional<int> RealPipes::source_for_splice(uint32_t stream) const {
+  const Pipe& pipe = pipes_.at(stream);
+  return pipe.put_back.empty() && !has_unwritten() ? std::optional(pipe.file.get()) : std::nullopt;
 }
 
 bool RealPipes::has_unwritten() const {

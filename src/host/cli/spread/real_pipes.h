@@ -28,6 +28,9 @@ class RealPipes {
 
   bool has_unwritten() const;
 
+  // Its descriptor, unless a splice from that could overtake bytes that are kept here.
+  std::optional<int> source_for_splice(uint32_t stream) const;
+
  private:
   struct Pipe {
     os::Fd file;

@@ -12,6 +12,7 @@
 #include <sstream>
 #include <thread>
 
+#include "cli/spread/parts.h"
 #include "fuse/device.h"
 #include "os/proc.h"
 
@@ -336,9 +337,15 @@ void RemoteFiles::identify(const fuse_in_header& header, std::span<const std::by
                             {.verb = Verb::Key, .descriptor = any_descriptor(header.nodeid)},
                             [=, this](const FileAnswer& got) { answer(header.unique, got.result); }));
   }
+  const OpenFile& file = launch_.files.at(header.nodeid - kFirstFile);
+  if (const std::optional<dev_t> device = device_here(file.id);
+      device && name == kPlaceAttribute && parse<fuse_getxattr_in>(body).size == sizeof(FilePlace)) {
+    FilePlace place{{*device, file.id.inode}};
+    file.path.copy(place.path, sizeof place.path - 1);
+    return answer(header.unique, place);
+  }
   if (name != kIdentityAttribute || parse<fuse_getxattr_in>(body).size != sizeof(FileIdentity))
     return send(header.unique, EOPNOTSUPP);
-  const OpenFile& file = launch_.files.at(header.nodeid - kFirstFile);
   answer(header.unique, FileIdentity{file.device, file.id.inode});
 }
 

@@ -133,9 +133,10 @@ class Runner {
   std::string obstacle_at(int status) const;
   void on_end(int status);
   void serve_process(const HeldCall& call);
-  bool has_own_group() const;
+  bool stand_in_may_follow(const HeldCall& call) const;
+  std::vector<pid_t> members_of(pid_t group) const;
   void on_message(Message& message);
-  int send_signal(const Signal& signal) const;
+  int send_signal(Signal signal) const;
   int look();
   void kill_all();
   void reap();
@@ -151,13 +152,8 @@ class Runner {
   PipeCalls pipe_calls_{launch_, origin_, pipes_, copier_};
   FileCalls file_calls_{origin_, copier_};
   std::optional<RemoteFiles> files_;
-  HeldCalls held_calls_{launch_,
-                        guest_,
-                        origin_,
-                        file_calls_,
-                        pipe_calls_,
-                        files_,
-                        std::bind_front(&Runner::serve_process, this)};
+  HeldCalls held_calls_{launch_,     guest_, origin_, file_calls_,
+                        pipe_calls_, pipes_, files_,  std::bind_front(&Runner::serve_process, this)};
   DeathSignal death_signal_{origin_};
   bool has_tracer_ = true;
   enter::Admission admission_;
@@ -168,6 +164,7 @@ class Runner {
   fs::path mark_;
   fs::path group_mark_;
   bool has_started_ = false;
+  bool has_left_group_ = false;  // so the stand-in's group stands for the worker's new one
   pid_t worker_ = 0;
   std::optional<int> status_;
   std::optional<Sync> sync_due_;
@@ -370,10 +367,15 @@ int Runner::look() {
 }
 
 // With the user's rights, except that no worker survives its stand-in.
-int Runner::send_signal(const Signal& signal) const {
+int Runner::send_signal(Signal signal) const {
+  if (has_left_group_ && std::exchange(signal.for_group, false)) {
+    signal.for_new_group = status_ || getpgid(worker_) == worker_;  // its call may have yet to go on
+    signal.sender = 0;
+  }
   const pid_t target = signal.for_new_group ? -worker_ : signal.for_group ? -guest_.group.here : worker_;
   if (signal.number == SIGKILL && !status_ && !signal.for_new_group) kill(worker_, SIGKILL);
-  if (status_ && !signal.for_group && !(signal.for_new_group && has_own_group())) return ESRCH;
+  // Once the worker has ended, its id may come to be a stranger's.
+  if (status_ && !signal.for_group && (!signal.for_new_group || members_of(worker_).empty())) return ESRCH;
   if (signal.sender > 0 && !status_ && !signal.queued) {
     const pid_t in_node = signal.for_group ? 0 : launch_.rights.pid;
     if (const auto error =
@@ -408,16 +410,31 @@ void Runner::on_end(int status) {
 }
 
 void Runner::serve_process(const HeldCall& call) {
-  has_started_ ? death_signal_.serve(call, worker_) : call.answer();
+  if (!has_started_) return call.answer();
+  if (call.number != SYS_setsid && call.number != SYS_setpgid) return death_signal_.serve(call, worker_);
+  if (!stand_in_may_follow(call)) return call.answer();
+  origin_.ask(call.thread(), LeaveGroupCall{}, [=, this](const FileAnswer& got) {
+    has_left_group_ |= got.result == 0;
+    call.answer();
+  });
 }
 
-// Once the worker has ended, its id may come to be a stranger's.
-bool Runner::has_own_group() const {
-  std::ifstream members(fmt::format("/proc/self/fd/{}/cgroup.procs", admission_.cgroup.get()));
-  for (pid_t member = 0; members >> member;) {
-    if (getpgid(member) == worker_) return true;
+// It must stay in the old group to pass signals on to children there, or to use a terminal for a worker that
+// is no longer subject to job control.
+bool Runner::stand_in_may_follow(const HeldCall& call) const {
+  const auto is_own = [&](pid_t pid) { return pid == 0 || pid == launch_.rights.pid; };
+  const bool suits = call.number == SYS_setsid ? std::ranges::none_of(launch_.files, &OpenFile::is_terminal)
+                                               : is_own(call.arguments[0]) && is_own(call.arguments[1]);
+  return suits && guest_.group.here != worker_ && members_of(guest_.group.here) == std::vector{worker_};
+}
+
+std::vector<pid_t> Runner::members_of(pid_t group) const {
+  std::ifstream all(fmt::format("/proc/self/fd/{}/cgroup.procs", admission_.cgroup.get()));
+  std::vector<pid_t> members;
+  for (pid_t each = 0; all >> each;) {
+    if (getpgid(each) == group) members.push_back(each);
   }
-  return false;
+  return members;
 }
 
 bool Runner::has_processes() const {

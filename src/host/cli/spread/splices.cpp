@@ -5,7 +5,6 @@
 #include <csignal>
 
 #include "cli/spread/file_calls.h"
-#include "cli/spread/local_pipes.h"
 #include "cli/spread/parts.h"
 #include "cli/spread/remote_files.h"
 #include "cli/spread/room.h"
@@ -58,6 +57,8 @@ void Splices::serve(const HeldCall& call) {
   }
   if (is_for_kernel || (splice->size == 0 && call.number != SYS_copy_file_range)) return call.answer();
   if (const long error = check(*splice); error != 0 || splice->size == 0) return call.answer(error);
+  splice->is_for_stand_in = call.number == SYS_splice && is_forwarded_pipe(source) &&
+                            (is_forwarded_pipe(sink) || (sink.stream && sink.is_regular));
   if (source.is_sequential || source.offset) return advance(splice);
   seek(*splice, 0, SEEK_CUR, [=, this](int64_t offset) {
     splice->source.offset = offset;
@@ -131,9 +132,19 @@ long Splices::check(Splice& splice) {
   return has_right_ends && !appends && (flags_in(call) & ~kSpliceFlags) == 0 ? 0 : -EINVAL;
 }
 
+// And no terminal or socket, on which a splice could wait.
+bool Splices::is_forwarded_pipe(const End& end) const {
+  return end.stream && launch_.files[*end.stream].path.starts_with("pipe:");
+}
+
 void Splices::advance(const Shared& splice) {
   const int64_t most = std::min(splice->size - splice->done, Channel::kLargestPiece);
-  if (splice->source.is_sequential) {
+  if (splice->is_for_stand_in) {
+    measure(splice, splice->source, most, [=, this](int64_t) {
+      if (splice->sink.is_regular) return ask_stand_in(splice);
+      measure(splice, splice->sink, most, [=, this](int64_t) { ask_stand_in(splice); });
+    });
+  } else if (splice->source.is_sequential) {
     measure(splice, splice->source, most, [=, this](int64_t unread) {
       measure(splice, splice->sink, unread, std::bind_front(&Splices::read, this, splice));
     });
@@ -144,6 +155,25 @@ void Splices::advance(const Shared& splice) {
   } else {
     read(splice, most);
   }
+}
+
+// After EINVAL nothing has moved, and a read and a write may still do.
+void Splices::ask_stand_in(const Shared& splice) {
+  if (!splice->call.is_alive()) return;
+  if (splice->sink.is_pipe) pipes_.pass_on(splice->sink.stream.value());
+  origin_.ask(splice->call.thread(),
+              {.verb = FileCall::Verb::Splice,
+               .descriptor = launch_.files[splice->sink.stream.value()].descriptors.at(0),
+               .offset = splice->position(splice->sink),
+               .size = static_cast<uint64_t>(splice->size),
+               .flags = static_cast<int32_t>(splice->source.stream.value())},
+              [=, this](const FileAnswer& got) {
+                splice->is_for_stand_in = got.result != -EINVAL;
+                if (got.result == -EINVAL || got.result == -EAGAIN) return advance(splice);
+                if (got.result <= 0) return on_failure(splice, splice->sink, got.result);
+                splice->done = got.result;
+                finish(splice, 0);
+              });
 }
 
 // Calls `then` with what the end can give or take, unless that is nothing.

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "cli/spread/held_call.h"
+#include "cli/spread/local_pipes.h"
 #include "cli/spread/origin_calls.h"
 #include "os/fd.h"
 #include "tracer/guest.h"
@@ -15,14 +16,16 @@ namespace keyspan::spread {
 // waits for its file: the whole call does, between steps.
 //
 // A file is read at an offset, which then moves by what was written. A pipe cannot take bytes back. So it is
-// read only for as much as the sink has room for, and all of that is written.
+// read only for as much as the sink has room for, and all of that is written. If such a pipe and its sink
+// are both forwarded, the stand-in makes the call itself.
 class Splices {
  public:
   // Serves a call on one of the forwarded files.
   using Serve = std::function<void(const HeldCall&, uint32_t stream)>;
 
-  Splices(const Launch& launch, const tracer::Guest& guest, OriginCalls& origin, Serve serve)
-      : launch_(launch), guest_(guest), origin_(origin), serve_(std::move(serve)) {}
+  Splices(const Launch& launch, const tracer::Guest& guest, OriginCalls& origin, LocalPipes& pipes,
+          Serve serve)
+      : launch_(launch), guest_(guest), origin_(origin), pipes_(pipes), serve_(std::move(serve)) {}
 
   void serve(const HeldCall& call);
 
@@ -53,6 +56,7 @@ class Splices {
     End sink;
     int64_t size = 0;
     bool may_wait = true;
+    bool is_for_stand_in = false;
     std::string bytes;  // read, and not yet written
     int64_t done = 0;
     pollfd awaited{};
@@ -68,7 +72,9 @@ class Splices {
   void examine(pid_t thread, End& end) const;
   static bool is_opened_again(const End& end);
   static long check(Splice& splice);
+  bool is_forwarded_pipe(const End& end) const;
   void advance(const Shared& splice);
+  void ask_stand_in(const Shared& splice);
   void measure(const Shared& splice, const End& end, int64_t most, const Then& then);
   void move(const Shared& splice, const End& end, const Then& then);
   void read(const Shared& splice, int64_t size);
@@ -81,6 +87,7 @@ class Splices {
   const Launch& launch_;
   const tracer::Guest& guest_;
   OriginCalls& origin_;
+  LocalPipes& pipes_;
   const Serve serve_;
   std::vector<Shared> waiting_;
   std::map<tracer::Guest::File, bool> is_kernels_;  // for each pipe that has been spliced

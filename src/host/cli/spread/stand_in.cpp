@@ -147,6 +147,7 @@ class StandIn {
   void watch_parent();
   void report_parent();
   void serve(const DeathSignalCall& call);
+  void serve(const LeaveGroupCall& call);
   int mark_of_parents_end() const;
   int send_for_worker(const Kill& kill);
   void stop_if_due();
@@ -162,7 +163,7 @@ class StandIn {
   Channel channel_{socket_.get()};
   Poller poller_;
   RealPipes pipes_{std::bind_front(&StandIn::tell, this)};
-  RealFiles files_;
+  RealFiles files_{pipes_};
   RealLocks locks_{std::bind_front(&StandIn::tell, this)};
   std::optional<Witness> witness_;
   os::Fd parent_;
@@ -242,6 +243,14 @@ void StandIn::serve(const DeathSignalCall& call) {
   tell(FileAnswer{call.number, call.sets ? 0 : death_signal_});
 }
 
+// For the witness's group. If we led one, the signals for the worker's new group would come by way of us, and
+// a SIGKILL would end all its descendants. As it is, they find no group here, and pass us by.
+void StandIn::serve(const LeaveGroupCall& call) {
+  const pid_t group = witness_->pid();
+  marked(SYS_setpgid, group, group);
+  tell(FileAnswer{call.number, marked(SYS_setpgid, 0, group)});
+}
+
 int StandIn::mark_of_parents_end() const {
   return death_signal_ == 0 ? 0 : death_signal_ == SIGKILL ? kParentEndedFatally : kParentEnded;
 }
@@ -257,6 +266,7 @@ void StandIn::on_message(Message& message) {
   if (auto* data = std::get_if<Data>(&message)) pipes_.on_data(std::move(*data));
   if (auto* call = std::get_if<PipeCall>(&message)) tell(pipes_.serve(*call));
   if (const auto* call = std::get_if<DeathSignalCall>(&message)) serve(*call);
+  if (const auto* call = std::get_if<LeaveGroupCall>(&message)) serve(*call);
   if (std::holds_alternative<Started>(message)) on_started();
   if (std::holds_alternative<Flush>(message)) ++flushes_due_;
   if (std::holds_alternative<Sync>(message)) channel_.send(message);

@@ -48,6 +48,12 @@ std::optional<std::string> network_name_of(dev_t device) {
   return std::nullopt;
 }
 
+const std::string& boot_id() {
+  static std::string boot;
+  if (boot.empty()) std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  return boot;
+}
+
 long compare(int own, pid_t process, int theirs) {
   static const pid_t self = getpid();
   return shim::raw(SYS_kcmp, self, process, KCMP_FILE, own, theirs);
@@ -172,11 +178,14 @@ struct stat status_of(int file) {
 }
 
 FileId id_of(int file) {
-  static std::string boot;
-  if (boot.empty()) std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
   const struct stat status = status_of(file);
   const std::optional<std::string> name = network_name_of(status.st_dev);
-  return {name.value_or(fmt::format("{} {}", boot, status.st_dev)), status.st_ino, name.has_value()};
+  return {name.value_or(fmt::format("{} {}", boot_id(), status.st_dev)), status.st_ino, name.has_value()};
+}
+
+std::optional<dev_t> device_here(const FileId& id) {
+  if (!id.file_system.starts_with(boot_id() + ' ')) return std::nullopt;
+  return strtoull(&id.file_system[boot_id().size()], nullptr, 10);
 }
 
 std::vector<OpenFile> survey_files(const Plan& plan) {

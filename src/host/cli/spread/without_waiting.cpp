@@ -7,6 +7,7 @@
 
 #include <array>
 #include <csignal>
+#include <optional>
 
 #include "os/fd.h"
 #include "shim/runtime/kernel.h"
@@ -83,6 +84,14 @@ int64_t move_without_waiting(int file, short direction, std::span<char> bytes, b
   if (pollfd ready{file, direction}; poll(&ready, 1, 0) <= 0) return -EAGAIN;
   const Deadline deadline;
   return move(0);
+}
+
+int64_t control_terminal(int terminal, uint32_t request, uintptr_t argument, bool may_stop) {
+  std::optional<Interruption> stop;
+  if (may_stop) stop.emplace(SIGTTOU);
+  const Deadline deadline;
+  const long result = shim::marked(SYS_ioctl, terminal, request, argument);
+  return result == -EINTR ? -EAGAIN : result;
 }
 
 int64_t peek_at_pipe(int pipe, std::span<char> bytes) {

@@ -10,6 +10,7 @@
 #include <cstdarg>
 #include <span>
 
+#include "shim/files/forwarded.h"
 #include "shim/locks/local_locks.h"
 #include "shim/locks/mapped_paths.h"
 #include "shim/memory/foreign_code.h"
@@ -18,7 +19,9 @@
 #include "shim/memory/segment_door.h"
 #include "shim/memory/segment_link.h"
 #include "shim/runtime/agent.h"
+#include "shim/runtime/descriptors.h"
 #include "shim/runtime/own_memory.h"
+#include "shim/signals/signals_blocked.h"
 
 namespace keyspan::shim {
 namespace {
@@ -37,7 +40,7 @@ long change(Bell bell, long number, uintptr_t start, size_t length, Rest... rest
   return result;
 }
 
-long map(uintptr_t start, size_t length, int access, int flags, int fd, off_t offset) {
+long map_as_given(uintptr_t start, size_t length, int access, int flags, int fd, off_t offset) {
   if ((flags & MAP_FIXED) != 0) forget_shared_files(start, length);
   if (start == 0) start = place_for(length, access, flags);
   const long result = (flags & MAP_FIXED) == 0
@@ -45,6 +48,19 @@ long map(uintptr_t start, size_t length, int access, int flags, int fd, off_t of
                           : change(Bell::Settle, SYS_mmap, start, length, access, flags, fd, offset);
   if ((access & PROT_EXEC) != 0 && !failed(result)) inspect_new_code(result, whole_pages(length));
   if (shares_file(access, flags) && !failed(result)) note_shared_file(fd, result, length);
+  return result;
+}
+
+// A forwarded file refuses a shared mapping that it could not keep true.
+long map(uintptr_t start, size_t length, int access, int flags, int fd, off_t offset) {
+  long result = map_as_given(start, length, access, flags, fd, offset);
+  if (result != -ENODEV) return result;
+  const SignalsBlocked blocked;
+  const DescriptorsBorrowed borrowed;
+  if (const long real = open_real_file(fd); !failed(real)) {
+    result = map_as_given(start, length, access, flags, real, offset);
+    close_real_file(real);
+  }
   return result;
 }
 

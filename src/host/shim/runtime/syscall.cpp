@@ -4,6 +4,7 @@
 #include <sched.h>
 
 #include "shim/files/devices.h"
+#include "shim/files/forwarded.h"
 #include "shim/ipc/calls.h"
 #include "shim/locks/futexes.h"
 #include "shim/locks/named_semaphores.h"
@@ -60,6 +61,11 @@ T* pointer(long word) {
     case SYS_dup3:
       result = duplicate(call);
       return true;
+    case SYS_io_submit: {
+      const std::optional<long> made = vectored_io(call);
+      result = made ? *made : submit_requests(a, b, c);
+      return true;
+    }
     case SYS_getppid:
       result = parent();
       return true;
