@@ -36,6 +36,8 @@ static int fails(const char* way, const char* name) {
   struct stat file;
   struct statx extended;
   struct sched_param parameters;
+  struct rlimit limit;
+  cpu_set_t processors;
   const pid_t pid = (pid_t)strtol(name, NULL, 10);
   snprintf(path, sizeof(path), "/proc/%s", name);
   snprintf(link, sizeof(link), "/proc/%s/exe", name);
@@ -63,6 +65,8 @@ static int fails(const char* way, const char* name) {
   WAY(getpriority, -1, PRIO_PROCESS, pid);
   WAY(sched_getscheduler, -1, pid);
   WAY(sched_getparam, -1, pid, &parameters);
+  WAY(sched_getaffinity, -1, pid, sizeof(processors), &processors);
+  WAY(prlimit, -1, pid, RLIMIT_NOFILE, NULL, &limit);
   WAY(tgkill, -1, pid, pid, 0);
   WAY(pidfd_open, -1, pid, 0);
   if (strcmp(way, "syscall-tgkill") == 0) return syscall(SYS_tgkill, pid, pid, 0) == -1;

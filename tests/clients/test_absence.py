@@ -12,7 +12,7 @@ STATS = ["stat", "lstat", "fstatat", "statx", "syscall"]
 OPENS = ["open", "open64", "openat", "__open_2", "__openat_2", "fopen", "opendir"]
 LINKS = ["readlink", "readlinkat", "__readlink_chk", "__readlinkat_chk"]
 PATHS = STATS + OPENS + LINKS + ["access", "eaccess", "faccessat", "syscall-access"]
-SCHEDULER = ["getpriority", "sched_getscheduler", "sched_getparam"]
+SCHEDULER = ["getpriority", "sched_getscheduler", "sched_getparam", "sched_getaffinity", "prlimit"]
 WAYS = [(program, way) for program in [DYNAMIC, STATIC] for way in PATHS]
 NOBODY = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]
 every_way = pytest.mark.parametrize("program, way", WAYS, ids=[f"{p.name}-{way}" for p, way in WAYS])
@@ -209,9 +209,26 @@ def test_root_needs_its_capability_to_signal_another_users_process(cluster):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: remote-pid-silent-misses")
-@pytest.mark.parametrize("tool", ["taskset -p", "prlimit -p"])
+@pytest.mark.parametrize("tool", ["ionice -p", "prlimit --core=0 -p"])
 def test_tools_find_another_nodes_process(cluster, holder, tool):
     assert cluster.run(0, [*tool.split(), holder], check=False).returncode == 0
+
+
+def test_another_nodes_processors_and_limits_are_read_with_the_callers_rights(cluster):
+    bound = ["taskset", "-c", max(os.sched_getaffinity(0)), "prlimit", "--nofile=70:90", "--fsize=12345:unlimited"]
+    with cluster.start(1, [*bound, *NOBODY, "sh", "-c", "echo $$; read line"], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        ask = "taskset -p {0}; prlimit -p {0} 2>&1; true".format(int(process.stdout.readline()))
+        for caller in [], NOBODY, ["setpriv", "--reuid=7"]:
+            there, here = (cluster.run(node, [*caller, "sh", "-c", ask]).stdout for node in (1, 0))
+            assert here == there and ("12345" in here or caller != NOBODY)
+
+
+@pytest.mark.parametrize("call", ["os.sched_setaffinity({}, [0])", "resource.prlimit({}, 4, (0, 0))", "os.getpriority(1, {})"])
+def test_what_only_its_own_node_can_do_does_not_call_a_process_dead(cluster, dead, call):
+    with cluster.start(1, ["setsid", "-w", "sh", "-c", "echo $$; read line"], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        for pid, error in (int(process.stdout.readline()), "PermissionError"), (dead, "ProcessLookupError"):
+            said = cluster.run(0, ["python3", "-c", "import os, resource; " + call.format(pid)], check=False).stderr
+            assert error in said and ("another node" in said) == (pid != dead)
 
 
 def test_another_nodes_priority_is_set_with_the_callers_rights(cluster):

@@ -116,3 +116,10 @@ def test_such_a_leader_stops_for_input_in_the_background_and_its_shell_knows(clu
 def test_who_keeps_the_terminal_after_a_leader_with_a_child_calls_setpgid(cluster, script):
     job = ["bash", "-mc", '"$@"; true', "bash", *cluster.command(0, ["perl", "-MPOSIX", "-e", script])]
     assert run_checked(["python3", "-c", "import pty, sys; pty.spawn(sys.argv[1:])", *job], input="").stdout == "kept"
+
+
+@pytest.mark.parametrize("steps", ["setpgrp; fork or setpgrp(0, getppid), exit", pytest.param("fork or exit; setpgrp", marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue: early-child-loses-terminal"))], ids=["later_child", "earlier_child"])
+def test_a_leader_that_calls_setpgid_waits_for_its_group(cluster, steps):
+    job = ["bash", "-mc", '"$@"; true', "bash", *cluster.command(0, ["perl", "-e", steps + "; print waitpid(-$$, 0) > 0 ? 'found' : $!"])]
+    assert run_checked(["python3", "-c", "import pty, sys; pty.spawn(sys.argv[1:])", *job], input="").stdout == "found"

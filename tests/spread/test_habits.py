@@ -220,6 +220,24 @@ HABITS = {
     "ps_lists_the_worker_once": """
         wait(start("os.system(f'ps -o pid= -p {os.getpid()} | wc -l')"))
     """,
+    "proc_shows_a_workers_parent": """
+        wait(start('''
+        pid, parent = os.getpid(), str(os.getppid())
+        for command in "ps -o ppid= -p %d", "ps -o ppid=,ruser= -p %d", "grep PPid /proc/%d/status", "cat /proc/%d/stat":
+            say(os.popen(command % pid).read().split().count(parent))
+        say(open("/proc/self/stat").read().split()[3] == parent, [line.split()[0] for line in open("/proc/self/status")])
+        os.system(f"bash -c 'while read name _; do echo $name; done </proc/{pid}/status'")'''))
+    """,
+    "a_workers_descendants_are_found_by_their_parents": """
+        pid = start_ready('''
+        if os.fork(): os._exit(os.wait()[1])
+        for _ in range(3): os.fork() or (alarm(20), pause())
+        ready(); say([os.wait()[1] for _ in range(3)])''')
+        search = f"ps -o comm= --ppid {pid}; pgrep -c -P {pid},$(pgrep -P {pid})"
+        os.system(search)
+        for _ in range(3): wait(start(f"os.system({search!r})"))
+        os.system(f"pkill -P $(pgrep -P {pid})"); say(wait(pid))
+    """,
     "a_worker_lowers_its_masters_priority": """
         wait(start("os.setpriority(0, os.getppid(), 19)")); say(os.nice(0))
     """,

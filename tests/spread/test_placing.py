@@ -320,10 +320,10 @@ def test_a_worker_that_stays_runs_its_own_file_while_another_keeps_taking_its_pa
     assert done.stdout == "{0}\n"
 
 
-def test_a_search_for_a_workers_children_says_that_it_misses_them(cluster, folder):
+def test_a_search_for_a_workers_group_says_that_it_misses_some(cluster, folder):
     done = cluster.job(master("""
-        pid = start_ready("ready(); pause()")
-        for parent in (os.getpid(), pid): os.system(f"pgrep -P {parent} 2>&1 | grep -c missed")
+        pid = start_ready("ready(); pause()", os.setpgrp)
+        for leader in (os.getpid(), pid): os.system(f"pgrep -g {leader} 2>&1 | grep -c missed")
         os.kill(pid, SIGKILL); wait(pid)
     """))
     assert done.stdout == "0\n1\n"

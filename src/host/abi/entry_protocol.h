@@ -36,11 +36,16 @@ inline constexpr char kProcLimits[] = "sys/kernel";
 // so the source is in a folder that only root can enter, and programs see a read-only mount.
 inline constexpr char kMirrorSource[] = "private/proc";
 inline constexpr char kMirrorDirectory[] = "proc";
-inline constexpr char kMirroredFiles[][8] = {"stat", "statm", "status", "comm", "cmdline"};
+inline constexpr char kMirroredFiles[][8] = {"stat", "statm", "status", "comm", "cmdline", "limits"};
 inline constexpr char kMirroredLinks[][8] = {"exe", "cwd"};
 inline constexpr char kOwnersFolder[] = ".own";  // has the links, which other users may not read
 // Where programs see them. A folder's or file's time of access stands for its process's time of birth.
 inline constexpr char kMirrorPath[] = "/run/keyspan/proc/";
+
+// With this value, a request for a copy gives only the process's children: their pids, in 32 bits each, in a
+// file whose name is its pid and this ending.
+inline constexpr int64_t kOnlyChildren = 1;
+inline constexpr char kChildrenEnding[] = ".children";
 
 constexpr bool is_in_mirror(std::string_view path) { return path.starts_with(kMirrorPath); }
 

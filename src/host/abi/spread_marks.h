@@ -9,12 +9,16 @@
 namespace keyspan::spread {
 
 // A folder of the node's run directory, which exists once the node has started or taken a spread worker. It
-// has a file, named by the pid, for each that runs here with another node's pid.
+// has a file, named by the pid, for each that runs here with another node's pid. The seconds of its time of
+// change are the pid of the worker's parent.
 inline constexpr char kGuestMarks[] = "guests";
 inline constexpr char kGuestMarksPath[] = "/run/keyspan/guests/";
 
 // A file there whose name ends so says that the origin knows all members of the group that this pid leads.
 inline constexpr char kGroupMark[] = ".group";
+
+// Of a stand-in's child, which is no child of the worker's.
+inline constexpr char kWitnessName[] = "keyspan-witness";
 
 // As the value of a kill, this aims it at the process group of the target's stand-in.
 inline constexpr int64_t kStandInsGroup = 1;

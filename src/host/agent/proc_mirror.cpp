@@ -9,6 +9,8 @@
 #include <memory>
 
 #include "abi/entry_protocol.h"
+#include "abi/spread_marks.h"
+#include "os/proc_stat.h"
 
 namespace keyspan::agent {
 namespace {
@@ -89,6 +91,20 @@ ProcessSnapshot read_snapshot(int process) {
   return snapshot;
 }
 
+std::vector<int32_t> find_children(int proc, int32_t parent) {
+  std::vector<int32_t> children;
+  for (const pid_t pid : os::ids_in(proc, ".")) {
+    const os::Fd file(openat(proc, (std::to_string(pid) + "/stat").c_str(), O_RDONLY | O_CLOEXEC));
+    if (!file && (errno == ENOENT || errno == ESRCH)) continue;
+    char text[256] = {};
+    if (read(os::must(file.get(), kFailure), text, sizeof text - 1) <= 0) continue;
+    const os::ProcStat stat{std::string(text)};
+    if (std::cmp_equal(stat.number(os::ProcStat::Parent), parent) && stat.name() != spread::kWitnessName)
+      children.push_back(pid);
+  }
+  return children;
+}
+
 void make_folder(const fs::path& path, uid_t user, gid_t group, mode_t mode) {
   fs::create_directory(path);
   os::must(chown(path.c_str(), user, group), kFailure);
@@ -102,6 +118,15 @@ void remove_folder(const fs::path& folder) {
   fs::remove(folder);
 }
 
+os::Fd write_draft(const fs::path& draft, std::string_view text) {
+  fs::remove(draft);
+  os::Fd file(os::must(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0), kFailure));
+  if (os::must(write(file.get(), text.data(), text.size()), kFailure) != std::ssize(text))
+    throw std::system_error(ENOSPC, std::generic_category());
+  os::must(fchmod(file.get(), 0444), kFailure);
+  return file;
+}
+
 // Programs may be reading the last snapshot, so each entry is replaced whole, by way of `draft`.
 void write_snapshot(const fs::path& folder, const fs::path& draft, const ProcessSnapshot& snapshot) {
   if (struct stat last{}; stat(folder.c_str(), &last) == 0 && last.st_atim.tv_sec != snapshot.birth)
@@ -110,16 +135,12 @@ void write_snapshot(const fs::path& folder, const fs::path& draft, const Process
   make_folder(folder, snapshot.uid, snapshot.gid, 0555);
   os::must(utimensat(AT_FDCWD, folder.c_str(), times, 0), kFailure);
   make_folder(folder / warden::kOwnersFolder, snapshot.links_uid, 0, 0500);
-  fs::remove(draft);
   for (size_t i = 0; i < std::size(kMirroredFiles); ++i) {
     const std::string text = kMirroredFiles[i] == std::string_view("stat")
                                  ? with_own_birth(snapshot.files[i], snapshot.booted)
                                  : snapshot.files[i];
-    const os::Fd file(os::must(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0), kFailure));
-    if (os::must(write(file.get(), text.data(), text.size()), kFailure) != std::ssize(text))
-      throw std::system_error(ENOSPC, std::generic_category());
+    const os::Fd file = write_draft(draft, text);
     os::must(fchown(file.get(), snapshot.links_uid, snapshot.gid), kFailure);
-    os::must(fchmod(file.get(), 0444), kFailure);
     os::must(futimens(file.get(), times), kFailure);
     fs::rename(draft, folder / kMirroredFiles[i]);
   }
@@ -176,15 +197,41 @@ void ProcMirror::show(int32_t pid, ProcessSnapshot snapshot, std::function<void(
       snapshot.links.size() != std::size(kMirroredLinks))
     return done(EIO);
   auto work = [this, pid, snapshot = std::move(snapshot)] {
-    std::erase(shown_, pid);
-    shown_.push_back(pid);
-    for (; shown_.size() > kMaxFolders; shown_.pop_front())
-      remove_folder(folder_ / std::to_string(shown_.front()));
+    make_room_for(pid);
     write_snapshot(folder_ / std::to_string(pid), folder_.parent_path() / "draft", snapshot);
   };
   // ENOENT would say that the process is dead.
   attempt(writer_, std::move(work),
           [done = std::move(done)](int error) { done(error == ENOENT ? EIO : error); });
+}
+
+void ProcMirror::take_children(int node_proc, int32_t pid,
+                               std::function<void(int, std::vector<int32_t>)> done) {
+  const auto children = std::make_shared<std::vector<int32_t>>();
+  const auto proc = std::make_shared<os::Fd>(fcntl(node_proc, F_DUPFD_CLOEXEC, 0));
+  if (!*proc) return done(EAGAIN, {});
+  attempt(
+      readers_, [=] { *children = find_children(proc->get(), pid); },
+      [children, done = std::move(done)](int error) { done(error, std::move(*children)); });
+}
+
+void ProcMirror::show_children(int32_t pid, std::vector<int32_t> children, std::function<void(int)> done) {
+  auto work = [this, pid, children = std::move(children)] {
+    make_room_for(pid);
+    const fs::path draft = folder_.parent_path() / "draft";
+    write_draft(draft, {reinterpret_cast<const char*>(children.data()), children.size() * sizeof(int32_t)});
+    fs::rename(draft, folder_ / (std::to_string(pid) + warden::kChildrenEnding));
+  };
+  attempt(writer_, std::move(work), std::move(done));
+}
+
+void ProcMirror::make_room_for(int32_t pid) {
+  std::erase(shown_, pid);
+  shown_.push_back(pid);
+  for (; shown_.size() > kMaxFolders; shown_.pop_front()) {
+    remove_folder(folder_ / std::to_string(shown_.front()));
+    fs::remove(folder_ / (std::to_string(shown_.front()) + warden::kChildrenEnding));
+  }
 }
 
 }  // namespace keyspan::agent

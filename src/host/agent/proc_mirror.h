@@ -37,7 +37,13 @@ class ProcMirror {
   // `done` gets 0 or an errno.
   void show(int32_t pid, ProcessSnapshot snapshot, std::function<void(int error)> done);
 
+  // The same two for its children. That reads every process of the node, as `pgrep` there would.
+  void take_children(int node_proc, int32_t pid, std::function<void(int error, std::vector<int32_t>)> done);
+  void show_children(int32_t pid, std::vector<int32_t> children, std::function<void(int error)> done);
+
  private:
+  void make_room_for(int32_t pid);
+
   const std::filesystem::path folder_;
   std::deque<int32_t> shown_;  // the writer's alone
   os::Workers readers_;

@@ -23,17 +23,28 @@ struct Answer {
   int32_t error = 0;
   std::optional<ProcessSnapshot> process;
   bool is_unserved = false;  // the incarnation that was asked is not there
+  std::optional<std::vector<int32_t>> children;
+  std::optional<Origin> host;  // to ask for them in its place, if the target is a spread worker
 
-  KS_FIELDS(number, error, process, is_unserved)
+  KS_FIELDS(number, error, process, is_unserved, children, host)
 };
 
 using PeerMessage = std::variant<Question, Answer>;
+
+bool asks_for_children(const programs::Signal& signal) {
+  return signal.mirror && signal.value == warden::kOnlyChildren;
+}
 
 }  // namespace
 
 // A pid in nobody's range may be that of a node which this one has not heard of yet.
 void RemoteKill::send(const programs::Signal& signal, std::function<void(int)> done) {
   if (unanswered_.size() >= kMaxUnanswered) return done(EAGAIN);
+  if (const Member* self = node_.map().find(node_.id());
+      asks_for_children(signal) && self != nullptr && self->pids.contains(signal.leader())) {
+    const std::optional<Origin> host = spreader_ ? spreader_->host_of(signal.target) : std::nullopt;
+    return host ? ask_for_children(*host, signal.target, done) : done(ESRCH);
+  }
   if (ask_owner(signal, done)) return;
   node_.council().when_map_is_current([this, signal, done = std::move(done)] {
     if (!server_ || !ask_owner(signal, done)) say_gone(signal.target, done);
@@ -45,13 +56,25 @@ void RemoteKill::say_gone(int32_t target, std::function<void(int)> done) {
   orphans_.when_gone(target, [done = std::move(done)] { done(ESRCH); });
 }
 
+void RemoteKill::ask(const Origin& node, const programs::Signal& signal,
+                     const std::function<void(int)>& done) {
+  unanswered_[++last_number_] = {node, signal.target, done};
+  send_peer_message(node_, node.node, Subject::Kill,
+                    encode(PeerMessage(Question{last_number_, node.incarnation, own_incarnation(), signal})));
+}
+
+// ESRCH says that the asker's own listing lacks none.
+void RemoteKill::ask_for_children(const Origin& host, int32_t worker, const std::function<void(int)>& done) {
+  const ClusterMap& map = node_.map();
+  if (!map.knows(host)) return done(EAGAIN);
+  if (host.node == node_.id() || map.standing(host) == Standing::Expelled) return done(ESRCH);
+  ask(host, {.target = worker, .value = warden::kOnlyChildren, .mirror = true}, done);
+}
+
 bool RemoteKill::ask_owner(const programs::Signal& signal, const std::function<void(int)>& done) {
   for (const auto& [id, member] : node_.map().members) {
     if (member.incarnation == kNoIncarnation || !member.pids.contains(signal.leader())) continue;
-    unanswered_[++last_number_] = {{member.incarnation, id}, signal.target, done};
-    send_peer_message(
-        node_, id, Subject::Kill,
-        encode(PeerMessage(Question{last_number_, member.incarnation, own_incarnation(), signal})));
+    ask({member.incarnation, id}, signal, done);
     return true;
   }
   return false;
@@ -66,6 +89,8 @@ void RemoteKill::on_peer_message(NodeId from, const Bytes& peer_message) {
     auto& [target, pid, done] = entry.mapped();
     if (answer->is_unserved)
       return node_.council().when_map_is_current(std::bind_front(&RemoteKill::say_gone, this, pid, done));
+    if (answer->host) return ask_for_children(*answer->host, pid, done);
+    if (answer->children) return mirror_.show_children(pid, *answer->children, std::move(done));
     return answer->process ? mirror_.show(pid, *answer->process, std::move(done)) : done(answer->error);
   }
   const auto& question = std::get<Question>(*decoded);
@@ -81,6 +106,19 @@ void RemoteKill::on_peer_message(NodeId from, const Bytes& peer_message) {
   if (question.signal.finds_node) return reply(0);
   if (!question.signal.mirror)
     return deliver({question.sender, from}, question.incarnation, question.signal, reply);
+  if (asks_for_children(question.signal)) {
+    const auto tell = [this, from](const Answer& answer) {
+      send_peer_message(node_, from, Subject::Kill, encode(PeerMessage(answer)));
+    };
+    if (const std::optional<Origin> host = spreader_->host_of(question.signal.target))
+      return tell({.number = question.number, .host = host});
+    return mirror_.take_children(
+        warden_->node_proc(), question.signal.target,
+        [=, this, number = question.number](int error, const std::vector<int32_t>& children) {
+          if (!server_ || error != 0) return reply(server_ ? error : ESRCH);
+          server_->when_settled([=] { tell({.number = number, .children = children}); });
+        });
+  }
   mirror_.take(warden_->node_proc(), question.signal.target,
                [this, reply](int error, ProcessSnapshot process) {
                  if (!server_) return reply(ESRCH);

@@ -42,6 +42,8 @@ class RemoteKill {
     std::function<void(int)> done;
   };
 
+  void ask(const Origin& node, const programs::Signal& signal, const std::function<void(int)>& done);
+  void ask_for_children(const Origin& host, int32_t worker, const std::function<void(int)>& done);
   bool ask_owner(const programs::Signal& signal, const std::function<void(int)>& done);
   void say_gone(int32_t target, std::function<void(int)> done);  // of a process whose node has gone
   Incarnation own_incarnation() const;

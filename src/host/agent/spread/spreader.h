@@ -33,6 +33,7 @@ class Spreader final : os::Task {
 
   Time eager_until() const { return context_.eagerness.until(); }
   bool is_stand_in(int32_t pid) const { return stand_ins_.contains(pid); }
+  std::optional<Origin> host_of(int32_t pid) const { return stand_ins_.host_of(pid); }
   const Guests& guests() const { return guests_; }
 
  private:

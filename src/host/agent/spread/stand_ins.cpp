@@ -32,6 +32,10 @@ std::optional<uid_t> StandIns::user_of(int32_t pid) const {
   return contains(pid) ? std::optional(by_pid_.at(pid)->who.subject.credentials.uid) : std::nullopt;
 }
 
+std::optional<Origin> StandIns::host_of(int32_t pid) const {
+  return contains(pid) && !by_pid_.at(pid)->launch ? by_pid_.at(pid)->host : std::nullopt;
+}
+
 int StandIns::unplaced() const {
   return std::ranges::count_if(by_process_, [](const auto& entry) { return !entry.second->place; });
 }

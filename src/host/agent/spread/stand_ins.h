@@ -36,6 +36,7 @@ class StandIns final : programs::ProcessObserver {
   size_t size() const { return by_pid_.size(); }
   bool contains(int32_t pid) const { return by_pid_.contains(pid); }
   std::optional<uid_t> user_of(int32_t pid) const;
+  std::optional<Origin> host_of(int32_t pid) const;  // once it has started
 
   // Stand-ins whose workers run nowhere, yet or any more.
   int unplaced() const;

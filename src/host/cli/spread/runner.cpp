@@ -10,6 +10,7 @@
 #include <sys/ptrace.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <climits>
@@ -127,6 +128,7 @@ class Runner {
 
  private:
   void start_copier();
+  void note_parent(pid_t parent);
   std::vector<os::Fd> forward_files();
   os::Fd open_in_cgroup(const char* name, int flags) const;
   bool follow_start();
@@ -236,6 +238,7 @@ void Runner::start(const char* run_dir) {
   mark_ = fs::path(run_dir) / kGuestMarks / std::to_string(rights.pid);
   group_mark_ = mark_.native() + kGroupMark;
   make_mark(mark_);
+  note_parent(launch_.parent);
   if (launch_.group == rights.pid) {
     guest_.group.here = worker_;
     make_mark(group_mark_);
@@ -244,6 +247,12 @@ void Runner::start(const char* run_dir) {
     os::must(setpgid(worker_, guest_.group.here), "cannot set its process group");
   channel_.send(Entered{os::read_proc(worker_, "cgroup")});
   send(report_.get(), "", 1, MSG_NOSIGNAL);
+}
+
+void Runner::note_parent(pid_t parent) {
+  const timespec times[] = {{.tv_nsec = UTIME_OMIT}, {.tv_sec = parent}};
+  if (!status_) utimensat(AT_FDCWD, mark_.c_str(), times, 0);
+  guest_.parent = parent;
 }
 
 // Only now, since a process with threads can enter no time namespace.
@@ -350,7 +359,7 @@ void Runner::on_message(Message& message) {
   if (std::holds_alternative<Started>(message)) ptrace(PTRACE_DETACH, worker_, 0, 0);
   if (const auto* flow = std::get_if<Flow>(&message)) pipes_.on_flow(*flow);
   if (const auto* sync = std::get_if<Sync>(&message)) sync_due_ = *sync;
-  if (const auto* adopted = std::get_if<Adopted>(&message)) guest_.parent = adopted->parent;
+  if (const auto* adopted = std::get_if<Adopted>(&message)) note_parent(adopted->parent);
   if (const auto* answer = std::get_if<FileAnswer>(&message)) origin_.on_answer(*answer);
   if (const auto* signal = std::get_if<Signal>(&message)) {
     const int error = signal->is_death_signal && !death_signal_.is_wanted(worker_) ? 0 : send_signal(*signal);

@@ -88,7 +88,7 @@ class Witness {
     // With no SIGCHLD, which a worker that stays would find pending.
     pid_ = os::must(shim::to_libc(raw(SYS_clone, 0)), "cannot start a helper process");
     if (pid_ != 0) return;
-    rename_self("keyspan-witness", arguments);
+    rename_self(kWitnessName, arguments);
     serve(theirs.get());
   }
   Witness(const Witness&) = delete;

@@ -1,18 +1,25 @@
 // `ps -p PID` lists /proc and picks its process from that. A listing of the whole cluster would ask every
 // node, and let `pkill` loose on all of them. So it gains only the other nodes' processes that the program's
-// arguments name.
+// arguments name, and for `pgrep -P` and its like, their children.
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <sys/mman.h>
 
 #include <cstring>
+#include <span>
 #include <string_view>
 
+#include "abi/spread_marks.h"
+#include "shim/ipc/exchange.h"
 #include "shim/proc/absence.h"
 #include "shim/proc/searches.h"
 #include "shim/process/process.h"
+#include "shim/runtime/descriptors.h"
 #include "shim/runtime/kernel.h"
 #include "shim/runtime/next.h"
+#include "shim/runtime/numbered_path.h"
+#include "shim/signals/signals_blocked.h"
 
 namespace keyspan::shim {
 namespace {
@@ -21,9 +28,11 @@ KS_NEXT(opendir, DIR*(const char*))
 KS_NEXT(readdir, dirent*(DIR*))
 
 constinit char** arguments = nullptr;
+constinit bool wants_children = false;
 
 __attribute__((constructor)) void note_arguments(int count, char** given) {
   if (count > 0) arguments = given + 1;
+  wants_children = count > 0 && selects_children(given);
 }
 
 // Goes through the runs of digits in the arguments.
@@ -47,17 +56,31 @@ class Numbers {
   size_t offset_ = 0;
 };
 
-bool is_first_mention(std::string_view number) {
+// Null if there is none.
+const char* first_mention(std::string_view number) {
   Numbers all;
   std::string_view first = all.next();
   while (!first.empty() && first != number) first = all.next();
-  return first.data() == number.data();
+  return first.data();
 }
 
-// The last listing of /proc that was opened. Only its reader uses the other two.
+// The last listing of /proc that was opened. Only its reader uses the others.
 constinit std::atomic<DIR*> listing = nullptr;
 constinit Numbers unlisted;
 constinit dirent added{};
+constinit std::span<const pid_t> children;  // a mapping, since another search may replace their file
+constinit size_t children_listed = 0;
+
+template <class Use>
+long with_file(const NumberedPath& path, Use use) {
+  const SignalsBlocked blocked;
+  const DescriptorsBorrowed borrowed;
+  const long file = marked(SYS_open, path.text, O_RDONLY | O_CLOEXEC);
+  if (failed(file)) return file;
+  const long result = use(file);
+  raw(SYS_close, file);
+  return result;
+}
 
 // pidof changes to the folder first.
 bool names_proc(std::string_view path) {
@@ -69,14 +92,55 @@ bool is_passing_relay(DIR* folder, const dirent& entry) {
   return pid != 0 && !has_own_task(pid) && is_proc(dirfd(folder), ".") && is_elsewhere(pid);
 }
 
+bool is_witness(const dirent& entry) {
+  char name[sizeof(spread::kWitnessName)] = {};
+  with_file(NumberedPath("/proc/", pid_named(entry.d_name), "/comm"),
+            [&](long file) { return marked(SYS_read, file, name, sizeof(name) - 1); });
+  return std::string_view(name) == spread::kWitnessName;
+}
+
+dirent* add(pid_t pid) {
+  added = {.d_ino = static_cast<ino_t>(pid), .d_reclen = sizeof(added), .d_type = DT_DIR};
+  stpcpy(added.d_name, NumberedPath("", pid).text);
+  return &added;
+}
+
+long map_children(long file) {
+  const long size = raw(SYS_lseek, file, 0, SEEK_END);
+  const long start = size <= 0 ? size : raw(SYS_mmap, nullptr, size, PROT_READ, MAP_PRIVATE, file, 0);
+  if (!failed(start)) children = {reinterpret_cast<const pid_t*>(start), size / sizeof(pid_t)};
+  return start;
+}
+
+void fetch_children(pid_t pid) {
+  if (!wants_children || !(may_have_spread() || is_elsewhere(pid))) return;
+  long result = tell_agent({.op = programs::Op::Mirror, .id = pid, .value = warden::kOnlyChildren});
+  if (result == 0)
+    result = with_file(NumberedPath(warden::kMirrorPath, pid, warden::kChildrenEnding), map_children);
+  if (failed(result) && result != -ESRCH) warn_of_miss();
+}
+
+// 0 at the end. It leaves out those that the listing has anyway.
+pid_t next_child() {
+  while (children_listed < children.size()) {
+    const pid_t child = children[children_listed++];
+    if (!is_guest(child) && first_mention(NumberedPath("", child).text) == nullptr) return child;
+  }
+  if (!children.empty()) raw(SYS_munmap, children.data(), children.size_bytes());
+  children = {};
+  children_listed = 0;
+  return 0;
+}
+
 dirent* next_elsewhere(DIR* folder) {
   if (!is_proc(dirfd(folder), ".")) return nullptr;  // it was closed, and its memory used again
+  if (const pid_t child = next_child()) return add(child);
   for (std::string_view number; !(number = unlisted.next()).empty();) {
     const pid_t pid = pid_named(number);
-    if (pid == 0 || !is_first_mention(number) || is_guest(pid) || !lives_elsewhere(pid)) continue;
-    added = {.d_ino = static_cast<ino_t>(pid), .d_reclen = sizeof(added), .d_type = DT_DIR};
-    std::memcpy(added.d_name, number.data(), number.size());
-    return &added;
+    if (pid == 0 || first_mention(number) != number.data() || is_guest(pid)) continue;
+    fetch_children(pid);
+    if (lives_elsewhere(pid)) return add(pid);
+    if (const pid_t child = next_child()) return add(child);
   }
   if (arguments != nullptr) warn_of_missed_programs(arguments - 1);
   return nullptr;

@@ -1,7 +1,7 @@
 #pragma once
 
-// How a process of another node is scheduled, from the copy of its /proc/PID/stat. Its own node
-// changes its priority.
+// How a process of another node is scheduled and limited, from the copy of its /proc/PID. Its own node
+// changes its priority. Other changes, and calls about a group there, are refused.
 
 #include <sys/resource.h>
 
@@ -11,14 +11,15 @@ namespace keyspan::shim {
 
 constexpr bool is_about_scheduling(long number) {
   return number == SYS_getpriority || number == SYS_setpriority || number == SYS_sched_getscheduler ||
-         number == SYS_sched_getparam;
+         number == SYS_sched_getparam || number == SYS_sched_getaffinity || number == SYS_sched_setaffinity ||
+         number == SYS_prlimit64;
 }
 
-// The pid that such a call names, or 0.
+// The pid or group that such a call names, or 0.
 constexpr pid_t scheduled_process(const programs::SystemCall& call) {
   if (call.number != SYS_getpriority && call.number != SYS_setpriority)
     return static_cast<pid_t>(call.arguments[0]);
-  return static_cast<int>(call.arguments[0]) == PRIO_PROCESS ? static_cast<pid_t>(call.arguments[1]) : 0;
+  return static_cast<int>(call.arguments[0]) != PRIO_USER ? static_cast<pid_t>(call.arguments[1]) : 0;
 }
 
 // For such a call that has given `result`. Returns its true result, or -errno.

@@ -28,10 +28,15 @@ std::string_view file_name(const char* path) {
   return name;
 }
 
+bool names_parents(std::string_view word) {
+  return word.starts_with("-P") || word.starts_with("--parent") || word.starts_with("--ppid");
+}
+
 // A process's children, group and session are all on its node, unless it is spread.
 bool selects_relatives(std::string_view word) {
-  constexpr const char* kOptions[] = {"-P", "--parent", "-g", "--pgroup", "-s", "--session"};
-  return std::ranges::any_of(kOptions, [&](const char* option) { return word.starts_with(option); });
+  constexpr const char* kOptions[] = {"-g", "--pgroup", "-s", "--session"};
+  return names_parents(word) ||
+         std::ranges::any_of(kOptions, [&](const char* option) { return word.starts_with(option); });
 }
 
 // As in 123, -P123 or --parent=123,456.
@@ -89,7 +94,7 @@ bool has_missed(std::string_view tool, Words words) {
   if (std::ranges::count(kFindByName, tool) == 0) return false;
   const bool takes_pattern = tool != "pidof" && tool != "killall";
   if (takes_pattern && std::ranges::any_of(words, selects_relatives))
-    return std::ranges::any_of(words, names_stand_in);
+    return std::ranges::none_of(words, names_parents) && std::ranges::any_of(words, names_stand_in);
   const bool is_whole = !takes_pattern || std::ranges::any_of(words, asks_for_whole_name);
   return std::ranges::any_of(words,
                              [&](const char* word) { return names_program_elsewhere(word, is_whole); });
@@ -97,16 +102,25 @@ bool has_missed(std::string_view tool, Words words) {
 
 }  // namespace
 
+bool selects_children(char* const* command) {
+  const std::string_view tool = file_name(command[0]);
+  if (tool != "ps" && std::ranges::count(kFindByName, tool) == 0) return false;
+  while (*++command != nullptr && !names_parents(*command)) continue;
+  return *command != nullptr;
+}
+
+void warn_of_miss() {
+  warn(
+      "this command saw only its own node's processes, and missed some of this key space on other nodes. "
+      "Use `kill -0 PID` or `ps -p PID`, or run it on every node");
+}
+
 void warn_of_missed_programs(char* const* command) {
   static constinit std::atomic<bool> asked = false;
   if (command[0] == nullptr || asked.exchange(true)) return;
   size_t count = 0;
   while (command[count + 1] != nullptr) ++count;
-  if (has_missed(file_name(command[0]), {command + 1, count})) {
-    warn(
-        "this command saw only its own node's processes, and missed some of this key space on other nodes. "
-        "Use `kill -0 PID` or `ps -p PID`, or run it on every node");
-  }
+  if (has_missed(file_name(command[0]), {command + 1, count})) warn_of_miss();
 }
 
 }  // namespace keyspan::shim

@@ -7,10 +7,13 @@
 #include <cstring>
 #include <utility>
 
+#include "abi/spread_marks.h"
 #include "abi/state_file.h"
 #include "shim/ipc/exchange.h"
 #include "shim/loader/loaded_object.h"
 #include "shim/process/process.h"
+#include "shim/runtime/bad_pointers.h"
+#include "shim/runtime/numbered_path.h"
 
 namespace keyspan::shim {
 namespace {
@@ -43,6 +46,31 @@ bool is_running(int32_t tid) { return tell_agent({.op = programs::Op::Asleep, .i
   if (shown && std::cmp_equal(shown->place, place) && (changed || is_running(shown->tid))) letter = 'R';
 }
 
+// A spread worker's kernel shows 0 as its parent. `status` keeps its length, at the cost of some padding,
+// since a shell seeks back from its end. `stat` is one line, and grows. Returns the new count.
+[[gnu::noinline]] long show_parent(int descriptor, std::span<char> buffer, long count) {
+  const std::string_view text(buffer.data(), count);
+  const auto after = [&](std::string_view label) {
+    return std::ranges::search(text, label).end() - text.begin();
+  };
+  const bool is_status = text.starts_with("Name:");
+  const long zero = is_status ? after("\nPPid:\t") : static_cast<long>(text.rfind(')') + sizeof(") S"));
+  if (zero >= count || text[zero] != '0' || may_have_own_filter()) return count;
+  const char* id = text.begin() + (is_status ? after("\nTgid:\t") : 0);
+  const pid_t pid = pid_named({id, std::find(id, text.end(), is_status ? '\n' : ' ')});
+  struct stat mark{};
+  if (marked(SYS_stat, NumberedPath(spread::kGuestMarksPath, pid).text, &mark) != 0 || mark.st_mtime <= 0 ||
+      mark.st_mtime >= kFirstOutsideParent || !is_in_proc(descriptor))
+    return count;
+  const NumberedPath parent("", mark.st_mtime);
+  const long more = static_cast<long>(strlen(parent.text)) - 1;
+  const long end = is_status ? after("\nVmLck:\t      ") : count + more;
+  if (is_status ? end == count : !text.ends_with('\n') || end > std::ssize(buffer)) return count;
+  memmove(&buffer[zero + more], &buffer[zero], end - more - zero);
+  memcpy(&buffer[zero], parent.text, more + 1);
+  return std::max(count, end);
+}
+
 int descriptor_of(void* cookie) { return static_cast<int>(reinterpret_cast<intptr_t>(cookie)); }
 
 constexpr cookie_io_functions_t kStateStream{
@@ -65,7 +93,9 @@ void review_state(int descriptor, std::span<char> text) {
 long review_read(int descriptor, std::span<char> buffer, long count, Reading reading) {
   count = renew_read(descriptor, buffer, count, reading);
   if (count > (reading == Reading::AtStart ? 1 : 0)) review_state(descriptor, buffer.first(count));
-  return count;
+  const bool may_name_parent =
+      count > 0 && programs::begins_like_state_file({buffer.data(), static_cast<size_t>(count)});
+  return may_name_parent ? show_parent(descriptor, buffer, count) : count;
 }
 
 bool suits_state_stream(const char* mode, const void* caller) {
