@@ -239,3 +239,12 @@ def test_another_nodes_priority_is_set_with_the_callers_rights(cluster):
         for node in 1, 0:
             answers = [cluster.run(node, [*caller, "perl", "-e", ask, nice]).stdout for caller, nice in callers]
             assert answers == ["0 12", "0 14", f"{errno.EACCES} 14", f"{errno.EPERM} 14", "0 13", f"{errno.EPERM} 13"]
+
+
+def test_the_priority_of_a_process_that_keeps_signalling_is_not_its_relays(cluster):
+    ask = """$| = 1; $SIG{USR1} = 'IGNORE'; print "$$\\n"; $pid = <STDIN>;
+        print 0 + grep { setpriority(0, $pid, 19); getpriority(0, $pid) != 19 } 1 .. 300"""
+    with cluster.start(0, ["perl", "-e", ask], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as asker:
+        send = f'$| = 1; print "$$\\n"; 1 while kill USR1, {int(asker.stdout.readline())}'
+        with cluster.start(1, ["perl", "-e", send], stdout=subprocess.PIPE) as sender:
+            assert asker.communicate(sender.stdout.readline())[0] == "0"

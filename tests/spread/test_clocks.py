@@ -2,6 +2,8 @@
 
 import subprocess
 import time
+import uuid
+from pathlib import Path
 
 import pytest
 from jobs import master, places
@@ -76,3 +78,22 @@ def test_a_process_can_be_older_than_the_machine_that_looks_at_it(site):
         site.boot(NEW, f"--boottime=-{int(time.clock_gettime(time.CLOCK_BOOTTIME))}")
         site.await_service(NEW)
         assert site.age(NEW, pid) > float(run_checked(site.command(NEW, [], ["cat", "/proc/uptime"])).stdout.split()[0])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: spread-refuses-musl-semaphore")
+@pytest.mark.parametrize("maker", ["the_node", "a_worker"])
+def test_two_musl_workers_on_one_node_share_a_named_semaphore(site, folder, maker):
+    (folder / "worker").unlink()
+    run_checked(["musl-gcc", "-x", "c", "-", "-o", "worker"], input="""#include <fcntl.h>
+        #include <semaphore.h>
+        #include <stdio.h>
+        int main(int count, char** words) { puts(sem_open(words[1], O_CREAT, 0600, 1) ? "open" : "refused"); fflush(0); getchar(); }""")
+    name = str(uuid.uuid4())
+    job = [*in_network(site.network), *site.command(USUAL, ["--spread", "worker", "--nodes", f"host{OLD}"], ["./worker", name])]
+    try:
+        if maker == "the_node":
+            run_checked(site.command(OLD, [], ["./worker", name]), input="")
+        with subprocess.Popen(job, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as first:
+            assert first.stdout.readline() + run_checked(job, input="").stdout == "open\n" * 2
+    finally:
+        Path("/dev/shm", name).unlink(missing_ok=True)

@@ -83,6 +83,25 @@ def test_a_large_write_counts_only_what_was_written(cluster, folder, file):
     """)
 
 
+@pytest.mark.parametrize("parts", [1, 3])
+def test_a_large_write_needs_no_more_memory_than_its_worker_may_have(cluster, folder, parts):
+    agree(cluster, folder, f"""
+        import resource
+        log = os.memfd_create("log"); os.write(log, b"head")
+        def prepare(): os.dup2(log, 2); resource.setrlimit(resource.RLIMIT_AS, (100 << 20,) * 2)
+        say(wait(start("say(os.pwritev(2, [bytes(range(251)) * 160000] * {parts}, 2))", prepare)))
+        os.system(f"cksum </proc/{{os.getpid()}}/fd/{{log}}")
+    """)
+
+
+def test_a_worker_that_shares_an_open_folder_stays(cluster, folder):
+    done = cluster.job(master("""
+        os.dup2(os.open(".", 0), 9)
+        wait(start("libc.flock(9, 2)")); say(libc.flock(os.open(".", 0), 2 | 4))
+    """), "--loose-files")
+    assert done.stdout == "-1\n" and "a folder that it shares" in done.stderr
+
+
 def test_a_close_gives_the_servers_error(cluster, folder):
     with mounted(folder / "share", folder / "store", "server:/store"):
         agree(cluster, folder, """

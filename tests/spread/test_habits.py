@@ -230,8 +230,8 @@ HABITS = {
     """,
     "a_workers_descendants_are_found_by_their_parents": """
         pid = start_ready('''
-        if os.fork(): os._exit(os.wait()[1])
-        for _ in range(3): os.fork() or (alarm(20), pause())
+        if os.fork(): sigwait([SIGRTMIN]); ready(); os._exit(os.wait()[1])
+        for _ in range(3): os.fork() or (alarm(100), pause())
         ready(); say([os.wait()[1] for _ in range(3)])''')
         search = f"ps -o comm= --ppid {pid}; pgrep -c -P {pid},$(pgrep -P {pid})"
         os.system(search)

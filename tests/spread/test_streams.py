@@ -233,6 +233,19 @@ def test_a_worker_reads_and_sets_its_terminals_modes(cluster, folder):
     """)
 
 
+@pytest.mark.parametrize("size", [150, pytest.param(30000, marks=pytest.mark.xfail(
+    raises=AssertionError, reason="known issue: spread-terminal-tears-lines"))])
+def test_workers_lines_stay_whole_on_a_slow_terminal(cluster, folder, size):
+    agree(cluster, folder, f"""
+        keys, terminal = os.openpty(); gate = libc.semget(0, 1, 0o600); count = 60000 // {size}; text = b""
+        pids = [start_ready(f"ready(); semop({{gate}}, -1); [os.write(2, b'{{digit}}' * {size} + b' ') for _ in range({{count}})]",
+                            lambda: os.dup2(terminal, 2)) for digit in range(3)]
+        semop(gate, 3)
+        while text.count(b" ") < 3 * count: text += os.read(keys, 4096); time.sleep(.008)
+        say([wait(pid) for pid in pids], len(set(text.split())))
+    """)
+
+
 def test_libc_writes_each_line_to_a_terminal_at_once(cluster, folder):
     agree(cluster, folder, """
         keys, terminal = os.openpty()

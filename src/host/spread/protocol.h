@@ -243,7 +243,7 @@ struct FileCall {
   uint64_t number = 0;
   Verb verb = Verb::Echo;
   int32_t descriptor = -1;
-  int64_t offset = 0;  // in a read or write, -1 for the file's own
+  int64_t offset = 0;  // in a read or write, -1 for the file's own; in a Collect, the whole size
   uint64_t size = 0;   // in a Collect or Write, of the pieces that have been collected for it
   int32_t flags = 0;   // the file's, a seek's origin, a mode, or the stream that a splice reads
   std::string bytes;

@@ -267,7 +267,10 @@ bool has_news(pid_t thread, const programs::SystemCall& call, long result) {
   if (shim::looks_at_path(call.number))
     return result == -ENOENT ||
            (shim::may_be_mistaken(std::max(-result, 0L)) && may_find_stand_in(thread, call));
-  if (shim::is_about_scheduling(call.number)) return result == -ESRCH;
+  if (shim::is_about_scheduling(call.number)) {
+    return result == -ESRCH || (!shim::names_group(call) && !warden::has_own_filter(thread) &&
+                                may_be_relay(thread, std::to_string(shim::scheduled_process(call))));
+  }
   if (is_reported_wait(call.number)) return false;
   switch (call.number) {
     case SYS_execve:

@@ -72,10 +72,7 @@ bool may_find_stand_in(pid_t thread, const Look& look) {
     return is_mirrored_file(thread, look.folder);
   Look before{look.folder, "."};
   for (const std::filesystem::path& name : look.path) {
-    if (is_number(name) && may_be_proc(thread, before)) {
-      const std::string stat = os::read_proc(thread, fmt::format("root/proc/{}/stat", name.native()));
-      return stat.empty() || programs::is_relay(stat);
-    }
+    if (is_number(name) && may_be_proc(thread, before)) return may_be_relay(thread, name.native());
     before.path /= name;
   }
   return false;
@@ -86,6 +83,11 @@ bool may_find_stand_in(pid_t thread, const Look& look) {
 bool may_find_stand_in(pid_t thread, const programs::SystemCall& call) {
   const std::optional<Look> look = look_of(thread, call);
   return look && may_find_stand_in(thread, *look);
+}
+
+bool may_be_relay(pid_t thread, std::string_view pid) {
+  const std::string stat = os::read_proc(thread, fmt::format("root/proc/{}/stat", pid));
+  return stat.empty() || programs::is_relay(stat);
 }
 
 bool may_remove_semaphore(pid_t thread, const programs::SystemCall& call) {

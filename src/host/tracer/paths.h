@@ -2,6 +2,8 @@
 
 #include <sys/types.h>
 
+#include <string_view>
+
 #include "abi/marshal.h"
 
 namespace keyspan::tracer {
@@ -16,5 +18,8 @@ bool may_find_stand_in(pid_t thread, const programs::SystemCall& call);
 
 // For unlink or unlinkat.
 bool may_remove_semaphore(pid_t thread, const programs::SystemCall& call);
+
+// Whether the thread's node has no process of its own with this pid.
+bool may_be_relay(pid_t thread, std::string_view pid);
 
 }  // namespace keyspan::tracer

@@ -17,7 +17,7 @@ void FileCalls::serve(Transfer transfer) {
 }
 
 void FileCalls::carry_on() {
-  const auto& [call, descriptor, offset, appends, done] = transfers_.front();
+  const auto& [call, descriptor, offset, appends, done, is_split] = transfers_.front();
   const int64_t size = std::min(Channel::kLargestPiece, call.size() - done);
   if (call.is_read()) return read({.descriptor = descriptor, .offset = offset.value_or(-1) + done}, size);
   copier_.fetch(call, done, size, [=, this](int64_t, std::string& bytes) {
@@ -47,10 +47,20 @@ void FileCalls::read(FileCall made, int64_t size) {
 void FileCalls::write(FileCall made, int64_t size) {
   Transfer& first = transfers_.front();
   const bool is_last = std::ssize(made.bytes) != size || first.done + size == first.call.size();
-  made.verb = is_last ? FileCall::Verb::Write : FileCall::Verb::Collect;
-  made.size = first.done;
+  const bool collects = !is_last && !first.is_split;
+  made.verb = collects ? FileCall::Verb::Collect : FileCall::Verb::Write;
+  made.size = first.is_split ? 0 : first.done;
+  if (collects) made.offset = first.call.size();
+  if (first.is_split && first.offset) made.offset += first.done;
   origin_.ask(first.call.thread(), std::move(made), [=, this, &first](const FileAnswer& got) {
-    if (is_last || got.result < 0) return end(got.result == 0 && size != 0 ? -EFAULT : got.result);
+    if (collects && got.result == -ENOMEM && first.done == 0) {
+      first.is_split = true;
+      return carry_on();
+    }
+    if (is_last || got.result < (collects ? 0 : size)) {
+      if (first.is_split && first.done != 0) return end(first.done + std::max<int64_t>(got.result, 0));
+      return end(got.result == 0 && size != 0 ? -EFAULT : got.result);
+    }
     first.done += size;
     carry_on();
   });

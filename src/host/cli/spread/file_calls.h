@@ -20,6 +20,7 @@ class FileCalls {
     std::optional<int64_t> offset;  // empty for the file's own
     bool appends = false;
     int64_t done = 0;
+    bool is_split = false;  // the stand-in has no room for the whole write
   };
 
   FileCalls(OriginCalls& origin, Copier& copier) : origin_(origin), copier_(copier) {}

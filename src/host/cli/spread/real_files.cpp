@@ -23,6 +23,16 @@ FileAnswer RealFiles::serve(FileCall& call) {
   return answer;
 }
 
+// We have the worker's limits on memory, and need some for the messages too.
+bool RealFiles::make_room(size_t size) try {
+  std::string slack;
+  slack.reserve(16 * Channel::kLargestPiece);
+  collected_.reserve(size);
+  return true;
+} catch (const std::bad_alloc&) {
+  return false;
+}
+
 int64_t RealFiles::run(FileCall& call, std::string& bytes) {
   const int file = call.descriptor;
   if (rlimit size{};
@@ -55,6 +65,7 @@ int64_t RealFiles::run(FileCall& call, std::string& bytes) {
       return result;
     }
     case Verb::Collect:
+      if (call.size == 0 && !make_room(call.offset)) return -ENOMEM;
       collected_.resize(call.size);
       collected_ += call.bytes;
       return 0;

@@ -12,6 +12,7 @@ class RealFiles {
   FileAnswer serve(FileCall& call);
 
  private:
+  bool make_room(size_t size);
   int64_t run(FileCall& call, std::string& bytes);
 
   const RealPipes& pipes_;

@@ -114,6 +114,10 @@ Way way_of_file(const OpenFile& file, const struct stat& status, const Plan& pla
   // These may be meant as shared memory, which a forwarded file cannot be.
   if (status.st_nlink == 0) refuse(file, "a file that has no name");
   if ((file.flags & O_PATH) != 0 || file.path.starts_with("/dev/shm/")) return Way::Reopen;
+  if (S_ISDIR(status.st_mode)) {
+    if (is_shared(number, plan)) refuse(file, "a folder that it shares with another process");
+    return Way::Reopen;
+  }
   if (!plan.loose_files && mode == O_RDWR) {
     refuse(file,
            fmt::format(
@@ -125,7 +129,7 @@ Way way_of_file(const OpenFile& file, const struct stat& status, const Plan& pla
            fmt::format("{:?}, whose offset it shares with another process. If it need not, add --loose-files",
                        file.path));
   }
-  return S_ISDIR(status.st_mode) ? Way::Reopen : Way::File;
+  return Way::File;
 }
 
 Way way_of_pipe(const OpenFile& file) {

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <climits>
 #include <csignal>
 #include <optional>
 
@@ -14,6 +15,12 @@
 
 namespace keyspan::spread {
 namespace {
+
+constexpr timespec kMoment{.tv_nsec = 5'000'000};
+
+// A terminal keeps other writers out only until a write returns, so a line that it has begun to take gets
+// longer. A terminal that stays full is not ready for the next.
+constexpr timespec kTimeForLine{.tv_sec = 1};
 
 std::array<siginfo_t, NSIG> caught;
 
@@ -49,13 +56,12 @@ class Interruption {
 // to the process.
 class Deadline {
  public:
-  Deadline() {
-    constexpr timespec kInterval{.tv_nsec = 5'000'000};
-    constexpr itimerspec kAgainAndAgain{kInterval, kInterval};
+  explicit Deadline(timespec first = kMoment) {
+    const itimerspec again_and_again{kMoment, first};
     sigevent event{.sigev_signo = SIGALRM, .sigev_notify = SIGEV_THREAD_ID};
     event._sigev_un._tid = gettid();
     shim::raw(SYS_timer_create, CLOCK_MONOTONIC, &event, &timer_);
-    shim::raw(SYS_timer_settime, timer_, 0, &kAgainAndAgain, nullptr);
+    shim::raw(SYS_timer_settime, timer_, 0, &again_and_again, nullptr);
   }
   Deadline(const Deadline&) = delete;
   ~Deadline() { shim::raw(SYS_timer_delete, timer_); }
@@ -82,7 +88,8 @@ int64_t move_without_waiting(int file, short direction, std::span<char> bytes, b
   if (const int64_t result = move(RWF_NOWAIT); result != -EOPNOTSUPP) return result;
   // Terminals lack that flag, and so do pipes that were opened by a path. Another process may get in between.
   if (pollfd ready{file, direction}; poll(&ready, 1, 0) <= 0) return -EAGAIN;
-  const Deadline deadline;
+  const bool is_line = direction == POLLOUT && bytes.size() <= PIPE_BUF && isatty(file) != 0;
+  const Deadline deadline(is_line ? kTimeForLine : kMoment);
   return move(0);
 }
 

@@ -113,7 +113,7 @@ long map_children(long file) {
 }
 
 void fetch_children(pid_t pid) {
-  if (!wants_children || !(may_have_spread() || is_elsewhere(pid))) return;
+  if (!wants_children || pid == 1 || !(may_have_spread() || is_elsewhere(pid))) return;
   long result = tell_agent({.op = programs::Op::Mirror, .id = pid, .value = warden::kOnlyChildren});
   if (result == 0)
     result = with_file(NumberedPath(warden::kMirrorPath, pid, warden::kChildrenEnding), map_children);
@@ -157,7 +157,8 @@ KS_REPLACE(DIR*, opendir, const char* path) {
 KS_TWINS(dirent*, readdir, readdir64, DIR* folder) {
   dirent* entry = next_readdir.get()(folder);
   if (folder != listing.load(std::memory_order_relaxed)) return entry;
-  while (entry != nullptr && is_passing_relay(folder, *entry)) entry = next_readdir.get()(folder);
+  while (entry != nullptr && (is_passing_relay(folder, *entry) || (wants_children && is_witness(*entry))))
+    entry = next_readdir.get()(folder);
   if (entry == nullptr) return next_elsewhere(folder);
   unlisted = {};
   return entry;

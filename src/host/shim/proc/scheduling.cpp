@@ -140,12 +140,19 @@ std::optional<long> copy_limit(std::string_view limits, uint32_t resource, uintp
   return OwnMemory().write(b, &*value, sizeof(*value)) ? 0 : -EFAULT;
 }
 
+// While another node's process signals one here, a relay has its pid.
+bool may_have_found_relay(const programs::SystemCall& call) {
+  const pid_t pid = scheduled_process(call);
+  return pid > 0 && !names_group(call) && !may_have_own_filter() && pid != raw(SYS_getpid) &&
+         !has_own_task(pid) && !is_guest(pid) && is_elsewhere(pid);
+}
+
 // `ask` calls libc's function, for which -1 can be a result.
 template <class Ask>
 int reviewed(const programs::SystemCall& call, Ask ask) {
   const int before = std::exchange(errno, 0);
   const int own = ask();
-  if (errno != ESRCH) {
+  if (errno != ESRCH && !may_have_found_relay(call)) {
     if (errno == 0) errno = before;
     return own;
   }
@@ -169,15 +176,14 @@ int limit_on_any_node(pid_t pid, int resource, const rlimit* wanted, rlimit* old
 
 long review_scheduling(const programs::SystemCall& call, long result) {
   const pid_t pid = scheduled_process(call);
-  if (result != -ESRCH || pid <= 0 || pid >= kFirstOutsideParent) return result;
-  const bool names_group = (call.number == SYS_getpriority || call.number == SYS_setpriority) &&
-                           static_cast<int>(call.arguments[0]) == PRIO_PGRP;
-  if (!names_group) {
+  if (pid <= 0 || pid >= kFirstOutsideParent) return result;
+  if (result != -ESRCH && !may_have_found_relay(call)) return result;
+  if (!names_group(call)) {
     if (call.number == SYS_setpriority)
       return set_priority_elsewhere(pid, static_cast<int>(call.arguments[2]));
     if (const std::optional<long> answer = answer_from_copy(call, pid)) return *answer;
   }
-  if (!is_elsewhere(pid) || send_signal(names_group ? -pid : pid, 0) == -ESRCH) return result;
+  if (!is_elsewhere(pid) || send_signal(names_group(call) ? -pid : pid, 0) == -ESRCH) return -ESRCH;
   warn_of_look(pid);
   return -EPERM;
 }

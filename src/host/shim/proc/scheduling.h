@@ -15,6 +15,11 @@ constexpr bool is_about_scheduling(long number) {
          number == SYS_prlimit64;
 }
 
+constexpr bool names_group(const programs::SystemCall& call) {
+  return (call.number == SYS_getpriority || call.number == SYS_setpriority) &&
+         static_cast<int>(call.arguments[0]) == PRIO_PGRP;
+}
+
 // The pid or group that such a call names, or 0.
 constexpr pid_t scheduled_process(const programs::SystemCall& call) {
   if (call.number != SYS_getpriority && call.number != SYS_setpriority)
