@@ -238,10 +238,10 @@ def test_a_worker_reads_and_sets_its_terminals_modes(cluster, folder):
 def test_workers_lines_stay_whole_on_a_slow_terminal(cluster, folder, size):
     agree(cluster, folder, f"""
         keys, terminal = os.openpty(); gate = libc.semget(0, 1, 0o600); count = 60000 // {size}; text = b""
-        pids = [start_ready(f"ready(); semop({{gate}}, -1); [os.write(2, b'{{digit}}' * {size} + b' ') for _ in range({{count}})]",
+        pids = [start_ready(f"ready(); semop({{gate}}, -1); [os.write(2, b'{{digit}}' * {size} + bytes([10])) for _ in range({{count}})]",
                             lambda: os.dup2(terminal, 2)) for digit in range(3)]
         semop(gate, 3)
-        while text.count(b" ") < 3 * count: text += os.read(keys, 4096); time.sleep(.008)
+        while text.count(10) < 3 * count: text += os.read(keys, 4096); time.sleep(.008)
         say([wait(pid) for pid in pids], len(set(text.split())))
     """)
 

@@ -9,6 +9,7 @@
 
 #include "shim/proc/absence.h"
 #include "shim/process/process.h"
+#include "shim/runtime/bad_pointers.h"
 #include "shim/runtime/descriptors.h"
 #include "shim/runtime/next.h"
 #include "shim/runtime/own_memory.h"
