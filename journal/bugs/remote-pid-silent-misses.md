@@ -10,4 +10,10 @@
 
 **Cost.** One more function of libc is replaced, and a static program's call goes by way of the tracer.
 
-**What is left** was not tried. `sched_getaffinity` and `prlimit` move data, for which a signal's message and a relay's exit status have no room. Calls about a group are not passed on.
+## Processors and limits
+`sched_getaffinity` and a reading `prlimit` are now answered from the copy of `/proc/PID`, with the kernel's check of rights. The test is `test_another_nodes_processors_and_limits_are_read_with_the_callers_rights`.
+A change to either gives EPERM and a message, and so does a call about a group's priority. That is no fix, but nobody takes the process for dead.
+
+**Cost.** Three more functions of libc are replaced. Each such call of a static program goes by way of the tracer, even one about itself.
+
+**What is left** could be fixed, and was not tried. A change needs a question that carries data to a relay. `ioprio_get`, `sched_getattr` and their kin still give ESRCH.

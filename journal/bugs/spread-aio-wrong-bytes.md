@@ -12,5 +12,12 @@
 
 **Wrong guess.** The kernel answers a read past the size that it remembers without asking. A store of no bytes does not move that size, so the runner stores some far beyond the end.
 
-**What is left.** A request on a forwarded pipe gives EINVAL. That now includes writes, which came late before.
-We did not build a plain read followed by a dummy request for its event: if the kernel's ring is full, that request fails after the bytes have moved.
+## Pipes
+A request on a forwarded pipe then gave EINVAL, where 0.6.0 served it. The tester's program waited for ever for its event, so its case ended as a failed set-up.
+
+- A write goes into the local pipe, after a poll of the real one. It is late output, as in 0.6.0.
+- The shim makes a read itself, and has the kernel report the count as that of a write to `/dev/null`. We had rejected this since the ring may be full. But a request with a bad descriptor tells that beforehand, by EAGAIN in place of EBADF.
+
+**Tests.** `test_asynchronous_requests_move_a_pipes_bytes` and the next.
+
+**What is left.** The event must name the caller's own request, which is changed for that moment. Another thread could take the event and free the request meanwhile, so a threaded program's read is still refused. So is one that bypasses libc.

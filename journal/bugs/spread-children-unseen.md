@@ -4,8 +4,8 @@
 
 **Cause.** The shim took a process's relatives to be on its node, and so gave no message.
 
-**Fix.** It gives the usual message if a pid is a stand-in's. The listing still has the witness in place of the children, which is part of `listings-miss-other-nodes`.
+**Fix.** For `pgrep -P` and its like, the listing gains the children of each pid in the arguments, and loses the witnesses. The pid's own node answers, or names the node where the worker runs. At first we gave only a message, and the program still ran on.
 
-**Test.** `test_a_search_for_a_workers_children_says_that_it_misses_them` in `spread.placing`.
+**Test.** The habit `a_workers_descendants_are_found_by_their_parents` in `spread.habits`.
 
-**Cost.** None.
+**Cost.** One or two round trips for each pid, and a scan of `/proc` on that node, since many kernels lack `/proc/PID/task/TID/children`. Such a search waits for a silent node. `pgrep` reads `cgroup`, so the copy of a process has that too.

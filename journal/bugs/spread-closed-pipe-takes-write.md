@@ -11,3 +11,5 @@
 **Cost.** A round trip for each write.
 
 The fix is part of [a shared design](spread-imitated-its-files.md).
+
+The tester's case starts 1,200 workers in turn, and allows them 60 s. On a loaded machine it now runs out of that time, while on 0.6.0 it stops early at the bug. A start takes about 33 ms there in both versions.

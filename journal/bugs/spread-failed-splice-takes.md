@@ -12,3 +12,8 @@
 
 **What is left.** After a failure that `fallocate` does not foresee, the pipe's other readers miss the bytes, and so does everyone if the pipe is the worker's own. A pipe cannot take bytes back at its front, and no unprivileged call holds its lock across a round trip.
 We did not build the other order, which is to peek, write and then take: two readers of one pipe would both write the same record, with no failure at all.
+
+## Both ends forwarded
+The stand-in now makes such a `splice` itself, so it is the kernel's own, and is no longer limited to 4 KB. The tests are `test_a_splice_that_fails_between_forwarded_files_takes_nothing` and the next.
+
+**Verdict on the rest.** With the pipe in one kernel and the file in another, one step must come first. Taking first loses bytes if the write fails, and writing first doubles them if another reader gets in between. Only keeping the pipe's other readers out would be exact, and they may be outside Keyspan.

@@ -10,4 +10,13 @@
 
 **Cost.** None.
 
-**What is left** is part of `spread-stand-in-shows`. There `/proc` shows 0 as the worker's parent, and elsewhere `pgrep -P` finds the witness in place of its children.
+## Its parent was 0
+The same watchdog still took its master for dead, since the worker's real parent is its runner, outside the node.
+
+**Fix.** The runner notes the parent in the worker's mark, and the shim writes it into `stat` and `status` as they are read. The test is the habit `proc_shows_a_workers_parent`.
+
+**Cost.** One `stat` when such a file shows no parent.
+
+We did not use a copy from the agent, whose time of birth would differ from the one in `/proc/self/stat`.
+
+**What is left** is part of `spread-stand-in-shows`. A read that starts inside the file still gets 0, as a shell's `read` of `status` does. So does a static program that makes no System V call.

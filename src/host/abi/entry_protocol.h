@@ -36,7 +36,8 @@ inline constexpr char kProcLimits[] = "sys/kernel";
 // so the source is in a folder that only root can enter, and programs see a read-only mount.
 inline constexpr char kMirrorSource[] = "private/proc";
 inline constexpr char kMirrorDirectory[] = "proc";
-inline constexpr char kMirroredFiles[][8] = {"stat", "statm", "status", "comm", "cmdline", "limits", "cgroup"};
+inline constexpr char kMirroredFiles[][8] = {"stat",    "statm",  "status", "comm",
+                                             "cmdline", "limits", "cgroup"};
 inline constexpr char kMirroredLinks[][8] = {"exe", "cwd"};
 inline constexpr char kOwnersFolder[] = ".own";  // has the links, which other users may not read
 // Where programs see them. A folder's or file's time of access stands for its process's time of birth.
