@@ -105,7 +105,7 @@ bool has_missed(std::string_view tool, Words words) {
 bool selects_children(char* const* command) {
   const std::string_view tool = file_name(command[0]);
   if (tool != "ps" && std::ranges::count(kFindByName, tool) == 0) return false;
-  while (*++command != nullptr && !names_parents(*command)) continue;
+  while (*command != nullptr && !names_parents(*command)) ++command;
   return *command != nullptr;
 }
 
