@@ -857,3 +857,10 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A snapshot or a restore on a cut-off node waited for ever](bugs/cut-off-snapshot-waits.md)
 - [Machines got different keys for a very long path](bugs/long-path-keys-differ.md)
 - [An owner cannot restore a snapshot that has a guest's object](bugs/snapshot-owner-cannot-restore.md)
+- [A listing of `/proc` misses other nodes' processes](bugs/listings-miss-other-nodes.md)
+- [`setpriority` of another node's process changed its relay](bugs/priority-hits-relay.md)
+- [A large write ended a spread worker under `ulimit -v`](bugs/spread-big-write-kills-worker.md)
+- [A forwarded file could not be mapped, and a forwarded terminal was none](bugs/spread-file-lacks-calls.md)
+- [A spread `flock` on a shared folder held nothing](bugs/spread-folder-lock-ends.md)
+- [Spread workers' lines were torn on a slow terminal](bugs/spread-terminal-tears-lines.md)
+- [A spread worker uses its own machine's local files](bugs/spread-uses-own-files.md)
