@@ -10,4 +10,15 @@
 
 **Cost.** A peer that answers pings slowly and that no connection reaches is expelled 32 round trips later, and at most 24 s.
 
-**Left alone.** The tester's script now keeps the node at 330 and 450 ms. Above 350 ms a late direct answer can still end the relaying, which then starts again, so one read took 21 s.
+## Relaying stopped and started above 350 ms
+
+One read then took 21 s.
+
+**Cause.** A direct answer ends the relaying round a firewall if the relay has been silent for 350 ms. On a slower path it always has, since no answer can come sooner.
+
+**Fix.** That silence must also outlast two of the direct answer's round trips, one for each leg of the way round.
+
+**Test.** `LateAnswersDoNotEndTheRelayingOfASlowPath`, which failed on both lanes without the fix.
+It replaces an expected failure on real processes that had never failed. That one delayed only one leg, and allowed each read the time of a whole new search for a relay.
+
+**Cost.** A dead relay is left two round trips later.

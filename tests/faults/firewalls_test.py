@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 from recording import BIN, PATIENCE, members, run_checked, wait_for
+from test_leaving import await_rest
 from weather import inside
 
 
@@ -108,4 +109,18 @@ def test_a_firewall_between_two_nodes_is_bypassed(scenario):
     run.work(20)  # longer than it takes to expel one of them
     # The firewall stays, so the audit gets round it too.
     run.verdict(killed=[], lost_pages=0)
+    assert "packets 0 " not in run_checked([*inside(run.cluster, "nft"), "list table ip wall"]).stdout
+
+
+def test_two_nodes_that_lose_tcp_and_then_udp_are_relayed(scenario):
+    run = scenario(begin=False)
+    run.cluster.run(4, ["perl", "-e", "defined msgget $_, 01600 or die for 1..25"])
+    await_rest(run.cluster, 5)
+    before = run.incarnations()
+    pair = f"{{ {address(run, 3)}, {address(run, 4)} }}"
+    block_tcp(run, f"ip saddr {pair} ip daddr {pair}")
+    assert [sender.wait(PATIENCE) for sender in [send_large_messages(run.cluster, node) for node in (3, 4)]] == [0, 0]
+    run_checked([*inside(run.cluster, "nft"), f"add rule ip wall in ip saddr {pair} ip daddr {pair} drop"])
+    run.work(20)  # longer than it takes to expel one of them
+    assert run.incarnations() == before
     assert "packets 0 " not in run_checked([*inside(run.cluster, "nft"), "list table ip wall"]).stdout

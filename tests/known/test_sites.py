@@ -18,7 +18,6 @@ from test_known_issues import known
 from test_leaving import agent_pid, attach, await_rest, fill_what_one_rack_holds
 from test_outages import COUNCIL
 from test_spaces import ADA, BOB, MAKE, open_site
-from weather import Weather
 
 
 def kilobytes(pid, field):
@@ -189,18 +188,3 @@ def test_a_job_that_fits_can_rewrite_its_pages_after_restarts(folder):
             eventually(lambda: cluster.run(node, ["true"], check=False).returncode == 0)
             await_rest(cluster, 4)
             assert cluster.run(1, fill).stdout.split()[1] == "ok"
-
-
-@heavy
-@known("slow-path-not-relayed", is_race=True)
-def test_reads_over_a_slow_path_without_tcp_stay_relayed():
-    with LocalCluster(5) as cluster:
-        pair = "{ 127.1.0.103, 127.1.0.104 }"
-        rules = "add table ip wall\nadd chain ip wall in { type filter hook input priority 0; }\n"
-        rules += f"add rule ip wall in ip saddr {pair} ip daddr {pair} meta l4proto tcp drop\n"
-        cluster.run(3, [*PERL, f"{attach(60 * 256)} memwrite($at, 'x' x 4096, $_ << 20, 4096) for 0 .. 59"])
-        run_checked([*in_network(cluster), "/usr/sbin/nft", "-f", "-"], input=rules)
-        with Weather(cluster, "--delay-ms", 450, source="127.1.0.104"):
-            reads = f"{attach(60 * 256)} for (1 .. 60) {{ $began = time; memread($at, $got, $_ ** 3 % 59 << 20, 1); print time - $began, ' ' }}"
-            seconds = cluster.run(4, [*PERL, reads], timeout=5 * PATIENCE).stdout.split()
-        assert max(map(int, seconds)) < 15  # the first relay takes 4 s and sixteen round trips

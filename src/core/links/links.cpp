@@ -235,7 +235,7 @@ void Links::on_frame(const Address& /*from*/, Lane lane, Bytes bytes) {
   if (peer == nullptr) return;
   if (frame->piece.offset == Frame::kKnock)
     return peers_.send_ping(
-        {self_, peer->id, kNoNode, lane == Lane::Calls ? Ping::Kind::Unstuck : Ping::Kind::Connected});
+        {self_, peer->id, frame->relay, lane == Lane::Calls ? Ping::Kind::Unstuck : Ping::Kind::Connected});
 
   Channel& channel = peer->channels[index(lane)];
   note_gap(*peer, channel, frame->piece, false);
@@ -273,7 +273,7 @@ void Links::on_ping(const Address& from, const Ping& ping) {
     for (Lane lane : kLanes) on_report(*peer, lane, ping.missing[index(lane)]);
   }
   if (ping.kind == Ping::Kind::Connected) peer->knock_at = kNever;
-  if (ping.kind == Ping::Kind::Unstuck) peer->stuck_at = kNever;
+  if (ping.kind == Ping::Kind::Unstuck && ping.relay == peer->relay) peer->stuck_at = kNever;
   if (ping.kind == Ping::Kind::Padded) peer->pad_at = kNever;
   if (ping.kind != Ping::Kind::Question && ping.kind != Ping::Kind::Answer) return;
   if (ping.relay == kNoNode) on_met(*peer, ping);

@@ -378,6 +378,59 @@ TEST_P(EitherLane, ASlowPathWithBlockedConnectionsIsRelayedBeforeItIsReported) {
   EXPECT_EQ(ends_.at(1).unreachable, std::set<NodeId>{2});
 }
 
+TEST_P(EitherLane, LateAnswersDoNotEndTheRelayingOfASlowPath) {
+  step_ = 250ms;
+  drops_frame_ = [](uint32_t from, uint32_t to, const Bytes&) { return from + to == 3; };
+  send(100'000);
+  run(30s);
+  for (int turn = 0; turn < 10; ++turn) {
+    send(100'000);
+    run(1s);
+    ASSERT_TRUE(all_arrived()) << turn;
+    run(turn * 500ms);
+  }
+}
+
+// The direct path loses its connections, and this many milliseconds later its datagrams.
+class WorseningPath : public LinksTest, public testing::WithParamInterface<int> {
+ protected:
+  WorseningPath() {
+    drops_frame_ = [this](uint32_t from, uint32_t to, const Bytes&) {
+      return from + to == 3 || relay_stalls_;
+    };
+    send(100'000);
+    run(GetParam() * 1ms);
+    cuts_ = {{1, 2}, {2, 1}};
+    run(30s);
+  }
+
+  bool relay_stalls_ = false;
+};
+INSTANTIATE_TEST_SUITE_P(Links, WorseningPath, testing::Values(300, 650, 2000, 3700, 6000));
+
+TEST_P(WorseningPath, IsRelayedAndNotReported) {
+  EXPECT_TRUE(all_arrived());
+  EXPECT_TRUE(ends_.at(1).unreachable.empty());
+}
+
+TEST_P(WorseningPath, GetsNoCallsWhenItsRelayStalls) {
+  int data_packets = 0;
+  drops_ = [&](Topic topic, const Bytes& datagram) {
+    if (topic == Topic::DataPackets)
+      data_packets += decode<Bundle>(datagram, Format::Compact)->front().lane == Lane::Calls ? 1 : 0;
+    return false;
+  };
+  relay_stalls_ = true;
+  send(100'000);
+  run(1s);
+  relay_stalls_ = false;
+  run(1500ms);
+  EXPECT_TRUE(all_arrived());
+  run(30s);
+  EXPECT_EQ(data_packets, 0);
+  EXPECT_TRUE(ends_.at(1).unreachable.empty());
+}
+
 TEST_F(LinksTest, CallsOfAnySizeNeedNoConnection) {
   drops_frame_ = [](uint32_t, uint32_t, const Bytes&) { return true; };
   for (const size_t size : {100'000, 10}) send(size);

@@ -85,6 +85,7 @@ bool Paths::check(Peer& peer, Time now) {
         channel.broken || channel.stale || (waiting && now - channel.moved_at >= peers_.paced(kProbeAfter));
   }
   peer.seeks_relay &= retrying;
+  peer.is_cut = peer.direct_unanswered_since <= now - peers_.paced(kSilence) - peer.slack;
   if (now >= peer.knock_at) knock(peer, now);
   if (peer.trickles() && !is_silent(peer, now)) retest(peer, now);
   if (stalled) {
@@ -95,11 +96,15 @@ bool Paths::check(Peer& peer, Time now) {
     peer.unanswered_since = kNever;
     if (!retrying) peer.unreachable_at = kNever;
   }
-  if (peer.relay != kNoNode && !stalled && now - peer.pinged_at >= peers_.paced(kSlowProbe)) {
-    peer.pinged_at = now;
-    peers_.send_ping({self_, peer.id});
-  }
+  if (peer.relay != kNoNode && !stalled && now - peer.pinged_at >= peers_.paced(kSlowProbe))
+    ask_directly(peer, now);
   return busy || stalled || peer.relay != kNoNode;
+}
+
+void Paths::ask_directly(Peer& peer, Time now) {
+  peer.pinged_at = now;
+  peer.direct_unanswered_since = std::min(peer.direct_unanswered_since, now);
+  peers_.send_ping({self_, peer.id, kNoNode, Ping::Kind::Question, now});
 }
 
 // A frame of padding on a new direct connection. Its receipt shows that the path carries large packets again.
@@ -160,9 +165,8 @@ void Paths::probe(Peer& peer, Time now) {
   const Duration interval =
       std::max<Duration>(peers_.paced(kCheckEvery / 2), kProbeSpacing * stalled_before_);
   if (now - peer.pinged_at < (needed ? interval : peers_.paced(kSlowProbe))) return;
-  peer.pinged_at = now;
   peer.unanswered_since = std::min(peer.unanswered_since, now);
-  peers_.send_ping({self_, peer.id, kNoNode, Ping::Kind::Question, now});
+  ask_directly(peer, now);
   if (peer.relay != kNoNode) peers_.send_ping({self_, peer.id, peer.relay, Ping::Kind::Question, now});
 
   if ((is_silent(peer, now) || peer.seeks_relay) && random_() % (stalled_before_ + 1) <= kMostRelayTrials) {
@@ -193,12 +197,18 @@ void Paths::on_answer(Peer& peer, const Ping& answer) {
   // path dropped packets. The trial of a relay bears no time.
   const bool is_timed = answer.asked_at > Time();
   const bool was_down = is_timed ? answer.asked_at > peer.unanswered_since : was_silent;
-  const Duration slack =
-      is_timed ? kRoundTripsToProgress * std::min(now - answer.asked_at, kLongestRoundTrip) : 0ns;
+  const Duration round_trip = is_timed ? now - std::min(answer.asked_at, now) : 0ns;
+  const Duration slack = kRoundTripsToProgress * std::min(round_trip, kLongestRoundTrip);
   if (is_timed) peer.slack = slack;
+  if (answer.relay == kNoNode) {
+    peer.direct_unanswered_since = kNever;
+    peer.is_cut = false;
+  }
   if (answer.relay != peer.relay) {
     if (answer.relay == kNoNode) {
-      if (peer.knock_at != kNever && !was_silent) return;
+      // Behind a firewall, only the relay's silence is a reason to leave it. Each of its two legs may be as
+      // slow as this answer.
+      if (peer.knock_at != kNever && !is_silent(peer, now - 2 * round_trip)) return;
       peer.knock_at = kNever;
     } else if (!was_silent) {
       if (!peer.seeks_relay) return;

@@ -41,6 +41,7 @@ class Paths {
  private:
   bool is_silent(const Peer& peer, Time now) const;
   bool check(Peer& peer, Time now);
+  void ask_directly(Peer& peer, Time now);
   void knock(Peer& peer, Time now);
   bool begin_trickle(Peer& peer, Time now);
   void retest(Peer& peer, Time now);

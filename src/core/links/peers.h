@@ -71,7 +71,7 @@ struct Peer {
   }
 
   bool takes_data_packets() const {
-    return met && pad_at == kNever && (relay == kNoNode || knock_at != kNever);
+    return met && pad_at == kNever && (relay == kNoNode || (knock_at != kNever && !is_cut));
   }
 
   bool has_direct_path() const {
@@ -111,6 +111,8 @@ struct Peer {
   Time knock_at = kNever;          // while it is relayed for that reason: when to try a direct connection
   Time stuck_at = kNever;          // on the present path
   Time retest_at;
+  Time direct_unanswered_since = kNever;  // whatever a relay has answered
+  bool is_cut = false;                    // that has lasted, so datagrams cannot stand in for the relay
 
   std::array<Span, kLaneIndices> report();
   void shun_detours(Time now);
