@@ -6,4 +6,4 @@
 
 **Fix.** Such a leader ignores the request to forget itself. It is evidently not dead.
 
-**Test.** `CouncilChaos.KeepsItsPromisesAndRecovers` failed without the fix. No test aims at it.
+**Test.** `TheOnlyListedMachineServesOnThoughItIsToldToForgetItself`, which fails for all ten seeds without the fix.

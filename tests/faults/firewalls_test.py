@@ -8,6 +8,8 @@ from recording import BIN, PATIENCE, members, run_checked, wait_for
 from test_leaving import await_rest
 from weather import inside
 
+POSTS = "semop(semget($_, 1, 01600), pack 's3', 0, 1, 0) or die for 1..50"
+
 
 def address(run, node):
     return members(run.status())[node]["address"].partition(":")[0]
@@ -98,8 +100,19 @@ def test_calls_go_on_after_a_crash_while_the_leaders_tcp_is_blocked(scenario, no
         block_tcp(run, f"ip {side} {host}")
     run.crash(nodes - 1)
     wait_for("another leader, though no call has missed this one", lambda: run.leader() != leader)
-    posts = "semop(semget($_, 1, 01600), pack 's3', 0, 1, 0) or die for 1..50"
-    run.cluster.run(run.witness(leader), ["perl", "-e", posts], timeout=PATIENCE)
+    run.cluster.run(run.witness(leader), ["perl", "-e", POSTS], timeout=PATIENCE)
+
+
+@pytest.mark.parametrize("blocked, crashed", [(1, 2), (0, 1)], ids=["follower", "leader"])
+def test_calls_go_on_after_a_voter_crashes_while_anothers_tcp_is_blocked(scenario, blocked, crashed):
+    run = scenario(nodes=6, config="copies = 3\n", begin=False)
+    await_rest(run.cluster, 6)
+    leader = run.leader()
+    host = address(run, (leader + blocked) % 3)
+    for side in ("saddr", "daddr"):
+        block_tcp(run, f"ip {side} {host}")
+    run.crash((leader + crashed) % 3)
+    run.cluster.run(5, ["perl", "-e", POSTS], timeout=PATIENCE)
 
 
 def test_a_firewall_between_two_nodes_is_bypassed(scenario):

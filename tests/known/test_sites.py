@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from localcluster import BIN, LocalCluster, eventually, run_checked
 from stage import PROGRAMS, answers, heavy, stage
-from support import PATIENCE, PERL, PIPES, Spinner, comes_true, configured, in_network, is_dead, log, read_line, runs_no_further
+from support import PATIENCE, PERL, PIPES, Spinner, comes_true, configured, is_dead, log, read_line, runs_no_further
 from test_ends import VICTIM
 from test_exits import Pinner
 from test_known_issues import known

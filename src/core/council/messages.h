@@ -280,6 +280,6 @@ struct Relayed {
 using Message =
     std::variant<VoteRequest, VoteReply, Append, AppendReply, Hello, Answer, Redirect, Beat, Requests,
                  MapNews, SurvivingMap, Force, Relayed, RelayedRenewal, Renewals, Grants, RelayedAnswer,
-                 Sounding, Knock, Reach, Found, Unfounded, RollCall, Present, Obstacle, Hail>;
+                 Sounding, Knock, Reach, Found, Unfounded, RollCall, Present, Obstacle, Hail, AppendPiece>;
 
 }  // namespace keyspan::council

@@ -117,6 +117,7 @@ class Participant::Impl {
                      if (raft_.knows_obstacle()) context_.post.send(from, Obstacle{raft_.obstacle(), true});
                    },
                    [&](Append& append) { raft_.receive(from, std::move(append)); },
+                   [&](AppendPiece& piece) { raft_.receive(from, std::move(piece)); },
                    [&](const AppendReply& reply) { raft_.receive(from, reply); },
                    [&](const Hello& hello) { on_hello(from, hello); },
                    [&](const Answer& answer) {

@@ -54,7 +54,8 @@ void LinkDisputes::review() {
            is_out(each.first.second);
   });
   if (raft_.idle()) idle_at_ = now;
-  const bool doubts_itself = !raft_.has_stood_aside() && (is_hard_to_reach() || is_stuck());
+  const bool doubts_itself =
+      raft_.lacks_connections() || (!raft_.has_stood_aside() && (is_hard_to_reach() || is_stuck()));
   absl::erase_if(counts_, [&](const auto& each) {
     return now - each.second.opened_at > kCountLapse || is_out(each.first) ||
            (complaints_.empty() && !doubts_itself);
@@ -63,7 +64,8 @@ void LinkDisputes::review() {
     for (const Voter& voter : raft_.log().voters()) {
       if (!is_out(voter.node)) open_count(voter.node);
     }
-    if (has_better_successor()) {
+    // It may have been elected again only because nobody else had its last entry.
+    if ((!raft_.has_stood_aside() || raft_.idle()) && has_better_successor()) {
       KS_PROBE("council: badly connected leader stood aside");
       spdlog::warn("council: {} stops leading: it reaches few members, and another voter reaches more",
                    context_.self.name);
@@ -97,7 +99,11 @@ bool LinkDisputes::is_hard_to_reach() const {
   return relayed > 0 && 2 * (silent + relayed) >= ledger_.map().members.size();
 }
 
-bool LinkDisputes::is_stuck() const { return context_.now() - idle_at_ > ledger_.map().settings.lease; }
+// While entries go by datagram, it waits for them to arrive: only a voter that has them can be elected.
+bool LinkDisputes::is_stuck() const {
+  return (raft_.lacks_connections() && raft_.idle()) ||
+         context_.now() - idle_at_ > ledger_.map().settings.lease;
+}
 
 bool LinkDisputes::has_better_successor() const {
   const size_t half = std::min(ledger_.map().members.size(), ReachabilityProbe::kMostWitnesses) / 2;

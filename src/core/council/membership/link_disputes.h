@@ -13,8 +13,8 @@ namespace keyspan::council {
 // relay. A leader that loses hands over, and leaves the verdict to its successor.
 //
 // So does a leader that reaches few members, if another voter reaches most. It would take others for silent.
-// And so does one that cannot commit, if another voter reaches twice as many: a large decision needs
-// connections.
+// And so does one that commits only by datagram, or not at all, if another voter reaches twice as many: news
+// of a large decision needs connections.
 class LinkDisputes {
  public:
   LinkDisputes(Context& context, Raft& raft, const Ledger& ledger, Roster& roster,

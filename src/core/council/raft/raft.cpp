@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kQuorumTimeout = 2 * kElectionTimeout;
 constexpr Duration kFrameResend = 300ms;
 constexpr int kMaxResendDoublings = 4;
+constexpr Duration kPiecesAfter = 1s;  // a new connection and a third node have both been tried by then
+constexpr Duration kPiecesMemory = 5s;
 
 }  // namespace
 
@@ -76,6 +78,11 @@ void Raft::receive(const Address& from, Append append) {
   const AppendReply::Result result = store(append);
   commit_ = std::max(commit_, std::min(append.commit, matched_));
   acknowledge(result);
+}
+
+// To Raft, the whole is only an Append that was slow to arrive.
+void Raft::receive(const Address& from, AppendPiece piece) {
+  if (std::optional<Append> append = parcel_.add(std::move(piece))) receive(from, std::move(*append));
 }
 
 AppendReply::Result Raft::store(Append& append) {
@@ -143,6 +150,7 @@ void Raft::lead() {
   if (idle() && log_.electorate().is_joint()) finish_swap();
 
   for (auto& [node, peer] : peers_) replicate(node, peer);
+  if (reached_by_quorum(log_.last(), &Peer::matched) == log_.last()) delivered_at_ = now;
   if (now < heartbeat_at_) return;
 
   if (now - reached_by_quorum(now, &Peer::heard_at) > kQuorumTimeout) {
@@ -153,9 +161,28 @@ void Raft::lead() {
   }
   ++round_;
   heartbeat_at_ = now + kBeat;
-  for (const auto& [node, peer] : peers_) {
+  const bool is_overdue = now - delivered_at_ > (lacks_connections() ? kBeat : kPiecesAfter);
+  for (auto& [node, peer] : peers_) {
     context_.post.send(peer.address, append_after(node, std::max(peer.resume, log_.first())));
+    if (is_overdue && peer.frames_unanswered > 0 && now - peer.heard_at <= kElectionTimeout)
+      send_pieces(node, peer);
   }
+}
+
+void Raft::send_pieces(NodeId node, Peer& peer) {
+  if (!peer.parcel) peer.parcel.emplace(context_.random(), all_missing(node, peer));
+  for (AppendPiece& piece : peer.parcel->next_pieces()) context_.post.send(peer.address, std::move(piece));
+  lacks_connections_until_ = context_.now() + kPiecesMemory;
+}
+
+Append Raft::all_missing(NodeId node, const Peer& peer) const {
+  const bool whole = peer.needs_snapshot || peer.resume < log_.first();
+  Append append = append_after(node, whole ? log_.first() : peer.resume);
+  if (whole) append.snapshot = log_.snapshot();
+  for (Index index = append.previous.index + 1; index <= log_.last(); ++index) {
+    append.entries.push_back(log_.at(index));
+  }
+  return append;
 }
 
 Append Raft::append_after(NodeId node, Index previous) const {
@@ -173,16 +200,10 @@ void Raft::replicate(NodeId node, Peer& peer) {
   if (peer.matched == log_.last() || now - peer.heard_at > kElectionTimeout) return;
   if (peer.sent > peer.matched && now < peer.resend_at) return;
 
-  const bool whole = peer.needs_snapshot || peer.resume < log_.first();
-  Append append = append_after(node, whole ? log_.first() : peer.resume);
-  if (whole) append.snapshot = log_.snapshot();
-  for (Index index = append.previous.index + 1; index <= log_.last(); ++index) {
-    append.entries.push_back(log_.at(index));
-  }
   peer.sent = log_.last();
   peer.resend_at = now + kBeat;
   const auto send = peer.frames_unanswered > 0 ? &Post::resend : &Post::send;
-  if ((context_.post.*send)(peer.address, std::move(append)) > kMaxDatagram) {
+  if ((context_.post.*send)(peer.address, all_missing(node, peer)) > kMaxDatagram) {
     peer.resend_at = now + kFrameResend * (1 << std::min(peer.frames_unanswered++, kMaxResendDoublings));
   }
 }
@@ -204,6 +225,7 @@ void Raft::receive(const Address& /*from*/, const AppendReply& reply) {
     peer.matched = peer.resume = reply.matched;
     peer.needs_snapshot = false;
     peer.frames_unanswered = 0;
+    peer.parcel.reset();
     return;
   }
   // A refusal matters once, and not at all after a match: then it is late, or is of a heartbeat that
@@ -214,6 +236,7 @@ void Raft::receive(const Address& /*from*/, const AppendReply& reply) {
   peer.resume = reply.matched;
   peer.sent = 0;
   peer.frames_unanswered = 0;
+  peer.parcel.reset();
 }
 
 void Raft::update_peers() {

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "council/context.h"
+#include "council/raft/parcel.h"
 #include "council/raft/raft_log.h"
 
 namespace keyspan::council {
@@ -30,6 +31,7 @@ class Raft {
   void receive(const Address& from, const VoteRequest& request);
   void receive(const Address& from, const VoteReply& reply);
   void receive(const Address& from, Append append);
+  void receive(const Address& from, AppendPiece piece);
   void receive(const Address& from, const AppendReply& reply);
 
   // Does whatever is due. Call it after every input.
@@ -72,6 +74,9 @@ class Raft {
   bool idle() const { return commit_ == log_.last(); }
   void propose(Bytes change);
 
+  // A commit has lately waited so long for a connection that its entries went by datagram.
+  bool lacks_connections() const { return context_.now() < lacks_connections_until_; }
+
   // Once confirmed_round() has reached what next_round() returned, this node still led after that call.
   uint64_t next_round() const { return round_ + 1; }
   uint64_t confirmed_round() const;
@@ -110,6 +115,7 @@ class Raft {
     bool needs_snapshot = false;
     Time resend_at;
     int frames_unanswered = 0;
+    std::optional<OutParcel> parcel;  // in place of those
     uint64_t round = 0;
     uint64_t first_round = 0;  // the first to begin after it took up this log
     Time heard_at;
@@ -144,6 +150,8 @@ class Raft {
   void finish_swap();
   void update_peers();
   void replicate(NodeId node, Peer& peer);
+  void send_pieces(NodeId node, Peer& peer);
+  Append all_missing(NodeId node, const Peer& peer) const;
   Append append_after(NodeId node, Index previous) const;
 
   Context& context_;
@@ -177,6 +185,7 @@ class Raft {
   uint64_t leader_round_ = 0;
   Index matched_ = 0;       // the log is this leader's up to here
   Index acknowledged_ = 0;  // as durable
+  InParcel parcel_;
 
   // As the leader.
   absl::btree_map<NodeId, Peer> peers_;
@@ -184,6 +193,8 @@ class Raft {
   Index opening_ = 0;
   uint64_t round_ = 0;
   Time heartbeat_at_;
+  Time delivered_at_;  // when a quorum last had the whole log
+  Time lacks_connections_until_ = kLongAgo;
 };
 
 }  // namespace keyspan::council

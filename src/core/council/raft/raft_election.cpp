@@ -233,7 +233,7 @@ void Raft::take_office(Mandate mandate) {
   log_.append(std::move(opening));
   role_ = Role::Leader;
   opening_ = log_.last();
-  heartbeat_at_ = context_.now();
+  heartbeat_at_ = delivered_at_ = context_.now();
   forced_until_ = kLongAgo;
   obstacle_.clear();
   update_peers();

@@ -99,6 +99,16 @@ struct Append {
   KS_FIELDS(term, leader, to, round, previous, snapshot, entries, commit, to_learner)
 };
 
+// See parcel.h.
+struct AppendPiece {
+  uint64_t parcel = 0;
+  uint32_t number = 0;
+  uint32_t count = 0;
+  Bytes bytes;
+
+  KS_FIELDS(parcel, number, count, bytes)
+};
+
 struct AppendReply {
   enum class Result : uint8_t { Matched, Mismatched, NeedsSnapshot };
 

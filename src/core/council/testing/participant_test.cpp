@@ -213,6 +213,37 @@ TEST_P(Council, AVoterThatNoConnectionFromTheLeaderReachesStillCounts) {
   EXPECT_EQ(cluster.expulsions(), 0);
 }
 
+TEST_P(Council, AVoterThatNoConnectionAtAllReachesStillCounts) {
+  // Counted from the leader.
+  for (const auto& [walled, crashed] : {std::pair(1, 2), {0, 1}, {1, 0}}) {
+    TestCluster& cluster = boot({.nodes = 6, .settings = {.copies = 3}, .check_maps = false});
+    const int voter = (cluster.leader() + walled) % 3;
+    const int victim = (cluster.leader() + crashed) % 3;
+    const NodeId dead = cluster.agent(victim).id;
+    for (int machine = 0; machine < 6; ++machine) {
+      if (machine != voter) cluster.walls.insert({{machine, voter}, {voter, machine}});
+    }
+    cluster.loss_percent = 1;
+    cluster.crash(victim);
+    const ClusterMap& map = cluster.agent(5).map();
+    ASSERT_TRUE(cluster.run_until([&] {
+      return !depends_on(map, dead) && !depends_on(map, cluster.agent(voter).id);
+    })) << walled
+        << crashed;
+    cluster.run(5s);
+    EXPECT_EQ(cluster.expulsions(), cluster.agent(voter).expulsions);
+    EXPECT_GT(cluster.agent(5).lease_ends, cluster.agent(5).now());
+  }
+}
+
+TEST_P(Council, TheOnlyListedMachineServesOnThoughItIsToldToForgetItself) {
+  TestCluster& cluster = boot({.nodes = 3, .voters = 1});
+  cluster.agent(1).participant->forget(cluster.agent(0).id);
+  cluster.run(10s);
+  EXPECT_TRUE(cluster.settles());
+  EXPECT_EQ(cluster.expulsions(), 0);
+}
+
 TEST_P(Council, AnExpelledNodeThatCannotGetTheMapIsGivenNoShards) {
   TestCluster& cluster = boot();
   const ClusterMap& map = cluster.agent(0).map();
