@@ -37,7 +37,7 @@ Suppose that the listed machines are retired, and return behind a cut with folde
 The others cannot tell them from machines that are off, so they go on. 0.5.0 started that empty cluster too, but the old one was frozen, and was lost at the heal. Now the old one keeps its objects, both run, and after the heal the logs say that there are two.
 The guarantees assume, as before, that this does not happen. The same holds for old logs together with most of their members, if those have been cut off since before the retirement.
 
-Stamping the log with its file's inode and birth time would catch `cp` and `tar`, but neither a disk snapshot nor a folder that 0.5.0 wrote. It was not built.
+Stamping the log with its file's inode and birth time would catch `cp` and `tar`, but neither a disk snapshot nor a folder that 0.5.0 wrote. It was [built later](../bugs/old-voters-fork-cluster.md).
 
 ## Costs
 - Machines whose `data_dir` does not outlive a reboot need `keyspan init` after each start of the whole cluster. It changes nothing on a running one.

@@ -12,6 +12,7 @@ import pytest
 from localcluster import BIN, LocalCluster, eventually, run_checked
 from stage import PROGRAMS, answers, heavy, stage
 from support import PATIENCE, PERL, PIPES, Spinner, comes_true, configured, is_dead, log, read_line, runs_no_further
+from test_backups import retire_behind_a_cut
 from test_ends import VICTIM
 from test_exits import Pinner
 from test_known_issues import known
@@ -26,19 +27,17 @@ def kilobytes(pid, field):
 
 @heavy
 @known("old-voters-fork-cluster")
-def test_retired_voters_with_old_folders_start_no_second_cluster(folder):
+def test_retired_voters_whose_disks_are_rolled_back_start_no_second_cluster():
     with LocalCluster(3) as cluster:
-        for node in range(3):
-            shutil.copytree(cluster.directory / f"node{node}/data", folder / str(node))
-        for _ in range(3):
-            cluster.keyspan("grow")
-        for node in range(3):
-            agent = agent_pid(cluster, node)
-            os.kill(agent, signal.SIGTERM)
-            eventually(lambda: is_dead(agent), 3 * PATIENCE)
-        cluster.drill("cut", "0,1,2")
-        for node in range(3):
-            shutil.copytree(folder / str(node), cluster.directory / f"node{node}/data", dirs_exist_ok=True)
+        logs = [cluster.directory / f"node{node}/data/council.log" for node in range(3)]
+        await_rest(cluster, 3)
+        for each in logs:
+            eventually(each.exists)
+            each.with_name("same-file").hardlink_to(each)
+        contents = [each.with_name("same-file").read_bytes() for each in logs]
+        retire_behind_a_cut(cluster)
+        for node, each in enumerate(logs):
+            each.with_name("same-file").replace(each).write_bytes(contents[node])
             cluster.drill("restart", node)
         cluster.run(3, ["perl", "-e", MAKE])
         rival = cluster.start(0, ["perl", "-e", MAKE])

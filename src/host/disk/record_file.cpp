@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <xxhash.h>
 
 #include <cstring>
@@ -19,9 +20,15 @@
 namespace keyspan::disk {
 namespace {
 
-// The file is this line, then each record behind a RecordHeader. The number changes with the layout of the
-// file or of what the council stores in it.
-constexpr std::string_view kFormatLine = "keyspan council log, format 1\n";
+// The file is this line, its own Birth, then each record behind a RecordHeader. The number changes with the
+// layout of the file or of what the council stores in it.
+constexpr std::string_view kFormatLine = "keyspan council log, format 2\n";
+constexpr std::string_view kFormatLineWithoutBirth = "keyspan council log, format 1\n";
+static_assert(kFormatLine.size() == kFormatLineWithoutBirth.size());
+
+// When a file was made, in nanoseconds, or 0 if its file system does not say. No call sets it, so a copy has
+// another.
+using Birth = uint64_t;
 
 constexpr char kLogName[] = "council.log";
 constexpr Duration kLastWritePatience = 3s;
@@ -30,6 +37,13 @@ struct RecordHeader {
   uint64_t size;
   uint64_t checksum;
 };
+
+Birth birth_of(const std::filesystem::path& path) {
+  struct statx status{};
+  os::must(statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status), "stat " + path.string());
+  if ((status.stx_mask & STATX_BTIME) == 0) return 0;
+  return static_cast<Birth>(status.stx_btime.tv_sec) * 1'000'000'000 + status.stx_btime.tv_nsec;
+}
 
 uint64_t checksum(std::string_view record) {
   return XXH3_64bits_withSeed(record.data(), record.size(), record.size());
@@ -47,19 +61,22 @@ void write_all(int fd, std::string_view data) {
 
 }  // namespace
 
-std::vector<Bytes> read_records(const std::filesystem::path& folder) {
+Records read_records(const std::filesystem::path& folder) {
   const std::filesystem::path path = folder / kLogName;
   if (!std::filesystem::exists(path)) return {};
   std::ifstream file(path, std::ios::binary);
   if (!file) throw std::system_error(errno, std::generic_category(), "read " + path.string());
   const std::string contents(std::istreambuf_iterator<char>(file), {});
   if (contents.empty()) return {};
-  if (!contents.starts_with(kFormatLine)) {
+  const bool has_birth = contents.starts_with(kFormatLine);
+  if (!has_birth && !contents.starts_with(kFormatLineWithoutBirth)) {
     throw std::runtime_error(fmt::format(
         "{} has a format that this keyspand does not know; run the version that wrote it, or remove the file",
         path.string()));
   }
   std::string_view rest = std::string_view(contents).substr(kFormatLine.size());
+  Birth noted = 0;
+  if (has_birth) rest.remove_prefix(rest.copy(reinterpret_cast<char*>(&noted), sizeof(noted)));
   std::vector<Bytes> records;
   RecordHeader header{};
   while (rest.size() >= sizeof(header)) {
@@ -72,7 +89,7 @@ std::vector<Bytes> read_records(const std::filesystem::path& folder) {
   // What is left is an older log, which the council allows for.
   if (!rest.empty())
     spdlog::warn("{}: ignoring {} torn or damaged bytes at its end", path.string(), rest.size());
-  return records;
+  return {std::move(records), noted != 0 && noted != birth_of(path)};
 }
 
 struct RecordFile::Writer {
@@ -120,12 +137,14 @@ void RecordFile::write(Mode mode, std::vector<Bytes> records, std::function<void
 // It may run while the process ends, so it does not log.
 std::string RecordFile::Writer::store(Mode mode, const std::vector<Bytes>& records) {
   const bool replace = mode == Mode::Replace;
-  std::string data(replace ? kFormatLine : "");
+  std::string data;
   for (const Bytes& record : records) append_record(data, std::string(record));
   try {
     if (replace) {
       file = os::Fd(
           os::must(open(scratch_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600), "open"));
+      const Birth birth = birth_of(scratch_path);
+      data.insert(0, std::string(kFormatLine).append(reinterpret_cast<const char*>(&birth), sizeof(birth)));
     }
     write_all(file.get(), data);
     os::must(fdatasync(file.get()), "sync");

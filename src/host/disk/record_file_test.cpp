@@ -56,6 +56,14 @@ TEST_F(RecordFileTest, KeepsWhatWasWrittenSinceTheLastReplace) {
   EXPECT_THAT(reopen(), ElementsAre("a", "", "b"));
 }
 
+TEST_F(RecordFileTest, IsNoCopyAfterAppendsAndARename) {
+  write({{Mode::Replace, {"a"}}, {Mode::Append, {"b"}}});
+  std::filesystem::rename(path_, folder_ / "elsewhere");
+  std::filesystem::rename(folder_ / "elsewhere", path_);
+  EXPECT_THAT(reopen(), ElementsAre("a", "b"));
+  EXPECT_FALSE(file_->is_copy());
+}
+
 TEST_F(RecordFileTest, StopsAtATornOrDamagedRecord) {
   write({{Mode::Replace, {"first", "second", "third"}}});
   std::filesystem::resize_file(path_, std::filesystem::file_size(path_) - 1);

@@ -113,7 +113,8 @@ void Raft::canvass(bool trial) {
   const VoteRequest request{election_.ballot,   trial, election_.word, term_ + (trial ? 1 : 0),
                             context_.self.node, last};
   election_.replies[context_.self.address] =
-      VoteReply{election_.ballot, term_, context_.self.node, may_lead(last, is_forced()), log_.lineage()};
+      VoteReply{election_.ballot, term_,         context_.self.node, may_lead(last, is_forced()),
+                log_.lineage(),   log_.is_copy()};
   for (const auto& [address, reply] : election_.replies) {
     if (!reply) context_.post.send(address, request);
   }
@@ -143,7 +144,8 @@ void Raft::receive(const Address& from, const VoteRequest& request) {
     voted_for_ = request.candidate;
     restart_election_timer();
   }
-  context_.post.send(from, VoteReply{request.ballot, term_, context_.self.node, granted, log_.lineage()});
+  context_.post.send(
+      from, VoteReply{request.ballot, term_, context_.self.node, granted, log_.lineage(), log_.is_copy()});
 }
 
 void Raft::receive(const Address& from, const VoteReply& reply) {
@@ -155,7 +157,8 @@ void Raft::receive(const Address& from, const VoteReply& reply) {
   count_votes(false);
 }
 
-// A committed entry is on most of the voters' disks, so it survives while fewer than half are blank.
+// A committed entry is on most of the voters' disks, so it survives while fewer than half are blank or
+// copies. But copies will do where blank logs would found a council.
 //
 // But those are the log's own voters, and an inherited one may be another cluster's, such as a trial's.
 // Only the list of addresses ties it to this cluster, so a listed machine must have one of the same lineage.
@@ -165,7 +168,7 @@ bool Raft::logs_suffice() const {
   for (const auto& [address, reply] : election_.replies) {
     is_vouched_for |= context_.is_configured(address) && reply && reply->lineage == log_.lineage();
     if (std::ranges::count(log_.voters(), address, &Voter::address) > 0)
-      balance += reply && reply->blank() ? -1 : 1;
+      balance += reply && (reply->blank() || (reply->is_copy && !context_.self.first_start)) ? -1 : 1;
   }
   return balance > 0 && is_vouched_for;
 }
@@ -262,7 +265,8 @@ std::string Raft::describe_obstacle() const {
   }
   if (log_.blank() ? blank == election_.replies.size() && context_.now() < survivor_until_
                    : !was_refused() && !logs_suffice()) {
-    return "half or more of the council's voters have lost their logs; force a recovery";
+    return "half or more of the council's voters have lost their logs, or have only copies; force a recovery "
+           "if no other council runs";
   }
   if (context_.now() < rival_until_) {
     return "the voters' logs are of different clusters, such as two trials; force a recovery if no other "

@@ -46,6 +46,7 @@ void RaftLog::load() {
     append(std::move(record->entry));
   }
   inherited_ = true;
+  is_copy_ = storage_.is_copy();
 }
 
 Position RaftLog::position(Index index) const {
@@ -76,7 +77,10 @@ void RaftLog::update_electorate() {
 
 void RaftLog::append(Entry entry) {
   entry_bytes_ += entry.change.size();
-  if (entries_.emplace_back(std::move(entry)).voters) update_electorate();
+  if (!entries_.emplace_back(std::move(entry)).voters) return;
+  update_electorate();
+  must_replace_ =
+      true;  // so that a log with other voters shows as a copy, even if it is written over this one
 }
 
 void RaftLog::truncate_after(Index index) {
@@ -95,7 +99,7 @@ void RaftLog::reset(Snapshot snapshot) {
   entries_.clear();
   entry_bytes_ = 0;
   update_electorate();
-  inherited_ = false;
+  claim();
   start_lineage(lineage());
 }
 

@@ -22,8 +22,11 @@ class RaftLog {
   // Left by an earlier agent, or an earlier time as a voter. It may be old, so it takes part in elections but
   // is never built upon, unless it wins one.
   bool inherited() const { return inherited_; }
-  void claim() { inherited_ = false; }
+  void claim() { inherited_ = is_copy_ = false; }
   void disown() { inherited_ = true; }
+
+  // Inherited from a backup or the like, so it may lack any number of entries that its voter acknowledged.
+  bool is_copy() const { return is_copy_; }
 
   const Snapshot& snapshot() const { return snapshot_; }
   const Lineage& lineage() const { return snapshot_.at.lineage; }
@@ -64,6 +67,7 @@ class RaftLog {
   size_t entry_bytes_ = 0;
   Electorate electorate_;
   bool inherited_ = false;
+  bool is_copy_ = false;
 
   Index stored_ = 0;
   std::optional<Index> writing_;  // what stored_ becomes when the write in flight ends

@@ -78,10 +78,11 @@ struct VoteReply {
   Term term = 0;
   NodeId voter = kNoNode;
   bool granted = false;
-  Lineage lineage;  // of the voter's log
+  Lineage lineage;       // of the voter's log
+  bool is_copy = false;  // likewise
 
   bool blank() const { return lineage.count == 0; }
-  KS_FIELDS(ballot, term, voter, granted, lineage)
+  KS_FIELDS(ballot, term, voter, granted, lineage, is_copy)
 };
 
 // Without entries, a heartbeat.

@@ -18,6 +18,9 @@ class Storage {
   // What earlier agents left. Called once, before any write.
   virtual std::vector<Bytes> load() = 0;
 
+  // Whether those records are known to be a copy, as from a backup, and not where the last Replace put them.
+  virtual bool is_copy() const { return false; }
+
   // One write at a time; `done` is called later, never from within. A crash leaves a prefix of an Append,
   // and all or none of a Replace. After a failure the list is empty, and the next write is a Replace.
   // The storage must not call `done` once its Participant is destroyed.

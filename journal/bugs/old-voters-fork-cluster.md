@@ -1,0 +1,22 @@
+# Retired voters with old folders started a second cluster
+
+We found this while [letting the listed machines retire](../decisions/founding-and-retiring.md). It is fixed for restored files, and open for rolled-back disks.
+
+**How it showed.** Three listed machines were a cluster, which grew, and then they left it. They came back behind a cut with their first folders. They started an empty cluster, and `IPC_EXCL` won on both sides.
+
+**Cause.** A recovery took any log for the newest that its voter had written.
+
+**Fix.** The log now holds its own file's birth time, which no call can set. If the two differ, the file is a copy. A copy still takes part in elections, but counts as lost when a recovery asks whether most logs survive.
+Each change of voters writes a new file, so a log with other voters shows even if it is written over the present one.
+
+An exception for recoveries that hear a surviving member was dropped on paper. The winner would write its copy out as an original, and that member's restart would then let it start an empty cluster.
+
+**Tests.** tests/cli/test_backups.py. All three failed without the fix.
+
+**Cost.** Council log format 2, which 0.6.0 refuses. A change of voters rewrites the log, of about 1 MB at most. After half or more of the voters' folders are restored or moved to another file system at once, the council waits for `keyspan recover force-council`, even with no cut.
+
+## What is left
+
+A snapshot of a disk or of a file system brings the birth time back too. Logs of format 1 have none, nor do some file systems. `test_retired_voters_whose_disks_are_rolled_back_start_no_second_cluster` shows the first case, and is expected to fail.
+
+**No fix is possible for that** while a restart needs no operator. The voters have exactly the disks that a power cut at the time of the snapshot would have left, and behind the cut they hear exactly the same. They must start in that case, so they start in this one.

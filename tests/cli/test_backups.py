@@ -1,0 +1,72 @@
+"""The voters' data folders come back from a backup."""
+
+import os
+import shutil
+import signal
+
+import pytest
+from localcluster import LocalCluster, eventually, run_checked
+from support import PATIENCE, is_dead
+from test_leaving import agent_pid, await_rest
+
+LISTED = range(3)
+CREATE = ["perl", "-e", "defined msgget(1, 03600) or die $!"]
+
+
+def retire_behind_a_cut(cluster):
+    for _ in LISTED:
+        cluster.keyspan("grow")
+    for node in LISTED:
+        agent = agent_pid(cluster, node)
+        os.kill(agent, signal.SIGTERM)
+        eventually(lambda: is_dead(agent), 3 * PATIENCE)
+    cluster.drill("cut", "0,1,2")
+
+
+def back_up(cluster, folder):
+    if run_checked(["stat", "--printf=%W", cluster.directory]).stdout == "0":
+        pytest.skip("this file system keeps no birth times")
+    await_rest(cluster, len(LISTED))
+    for node in LISTED:
+        log = cluster.directory / f"node{node}/data/council.log"
+        eventually(log.exists)
+        shutil.copy2(log, folder / str(node))
+
+
+def restore_and_await_refusal(cluster, folder, in_place):
+    for node in LISTED:
+        log = cluster.directory / f"node{node}/data/council.log"
+        if not in_place:
+            log.unlink()
+        shutil.copy2(folder / str(node), log)
+        cluster.drill("restart", node)
+
+    def refuses():
+        status = cluster.ask_agent(0, "status")
+        assert not status["serving"]
+        return "have only copies" in status["waiting_for"]
+
+    eventually(refuses)
+
+
+@pytest.mark.parametrize("in_place", [True, False], ids=["in_place", "new_file"])
+def test_retired_voters_start_no_second_cluster_from_copies(folder, in_place):
+    with LocalCluster(len(LISTED)) as cluster:
+        back_up(cluster, folder)
+        retire_behind_a_cut(cluster)
+        cluster.run(3, CREATE)
+        restore_and_await_refusal(cluster, folder, in_place)
+        cluster.drill("heal")
+        eventually(lambda: cluster.ask_agent(0, "status")["serving"])
+        assert "File exists" in cluster.run(0, CREATE, check=False).stderr
+
+
+def test_an_operator_can_start_a_cluster_from_copies(folder):
+    with LocalCluster(len(LISTED)) as cluster:
+        back_up(cluster, folder)
+        for node in LISTED:
+            cluster.drill("crash", node)
+        restore_and_await_refusal(cluster, folder, in_place=False)
+        cluster.keyspan("recover", "force-council")
+        eventually(lambda: cluster.ask_agent(0, "status")["serving"])
+        cluster.run(0, CREATE)
