@@ -12,9 +12,9 @@ A model tester found this, in what [an earlier fix](blocked-tcp-still-loses.md) 
 
 Several tests had used a large message to need a connection. The unit tests now run with pages too, and the fault tests also drop full datagrams. `unreachable-receivers-take-nothing` now wants each message either returned or still queued.
 
-**Cost.** After such a stall, large messages to that peer are slower for a while. A node with over eight stalled peers keeps to its connections, since it is probably just busy.
+**Cost.** After such a stall, large messages to that peer are slower for a while.
 
-**What is left.** A path that carries small datagrams, but neither full ones nor TCP, can still lose a claimed message. That is a part of `dead-receiver-takes-message`.
+**What it left.** Messages were still lost on [a link that drops large packets](small-mtu-loses-messages.md), and [among many blocked nodes](blocked-rack-loses-messages.md).
 
 | Another way | Why not |
 |---|---|

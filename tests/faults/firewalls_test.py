@@ -21,7 +21,7 @@ def block_tcp(run, packets):
 
 
 def block_texts(run, packets):
-    """Drops full datagrams, by which a large message would get round blocked TCP."""
+    """Drops full datagrams too."""
     run_checked([*inside(run.cluster, "nft"), f"add rule ip wall in {packets} udp length > 1300 drop"])
 
 
@@ -59,7 +59,8 @@ def test_a_node_that_can_dial_but_not_be_dialled_is_the_one_to_go(make_cluster):
     host, port = leader["address"].split(":")
     block_tcp(SimpleNamespace(cluster=cluster), f"ip daddr {host} tcp dport {port}")
     block_texts(SimpleNamespace(cluster=cluster), f"ip daddr {host}")
-    cluster.run(4, ["perl", "-e", f"msgsnd msgget({key}, 0), pack('q a6000', 1), 0 or die $!"], timeout=120)
+    # The message gets through in small datagrams, so its sender stays for longer than it takes to expel a node.
+    cluster.run(4, ["perl", "-e", f"msgsnd msgget({key}, 0), pack('q a6000', 1), 0 or die $!; sleep 22"], timeout=120)
 
 
 def send_large_messages(cluster, node):

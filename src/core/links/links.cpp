@@ -122,7 +122,7 @@ void Links::transmit(Peer& peer, Lane lane, Time now) {
   if (!peer.met) return;
   Peer& first = lane == Lane::Calls ? first_hop(peer, now) : peer;
   while (!trickles || channel.out.unacknowledged() - channel.out.unsent() < kTrickleWindow) {
-    std::optional<Piece> piece = channel.out.take(Flight::kPiece);
+    std::optional<Piece> piece = channel.out.take(peer.piece_size());
     if (!piece) break;
     channel.flight.on_sent({piece->offset, piece->offset + piece->bytes.size()}, now,
                            peers_.paced(Flight::kTimeOut));
@@ -192,7 +192,7 @@ void Links::send_padding(Peer& peer, Time now) {
 // The receipt for the last data packet tells of the next gap.
 void Links::send_again(Peer& peer, Lane lane, Span span) {
   while (span.begin < span.end) {
-    const Span next{span.begin, std::min(span.end, span.begin + Flight::kPiece)};
+    const Span next{span.begin, std::min(span.end, span.begin + peer.piece_size())};
     send_data_packet(peer, lane, peer.channels[index(lane)].out.again(next), next.end == span.end, peer);
     span.begin = next.end;
   }
@@ -273,7 +273,7 @@ void Links::on_ping(const Address& from, const Ping& ping) {
     for (Lane lane : kLanes) on_report(*peer, lane, ping.missing[index(lane)]);
   }
   if (ping.kind == Ping::Kind::Connected) peer->knock_at = kNever;
-  if (ping.kind == Ping::Kind::Unstuck && ping.relay == peer->relay) peer->stuck_at = kNever;
+  if (ping.kind == Ping::Kind::Unstuck && ping.relay == peer->relay) paths_.end_trickle(*peer);
   if (ping.kind == Ping::Kind::Padded) peer->pad_at = kNever;
   if (ping.kind != Ping::Kind::Question && ping.kind != Ping::Kind::Answer) return;
   if (ping.relay == kNoNode) on_met(*peer, ping);

@@ -441,6 +441,50 @@ TEST_F(LinksTest, CallsOfAnySizeNeedNoConnection) {
   EXPECT_TRUE(all_arrived()) << "only the first waits to be found stuck";
 }
 
+TEST_F(LinksTest, CallsOfAnySizeCrossALinkThatTakesOnlySmallPackets) {
+  drops_frame_ = [](uint32_t, uint32_t, const Bytes&) { return true; };
+  drops_ = [](Topic, const Bytes& datagram) { return datagram.size() > 500; };
+  for (const size_t size : {1200, 10}) send(size);
+  run(3s);
+  ASSERT_TRUE(all_arrived());
+  loss_percent_ = 5;
+  for (const size_t size : {60'000, 10}) send(size);
+  run(2s);
+  EXPECT_TRUE(all_arrived());
+  run(10s);
+  EXPECT_EQ(ends_.at(1).unreachable, std::set<NodeId>{2});
+}
+
+TEST_F(LinksTest, CallsReturnToAStalledConnectionIfNoDataPacketPasses) {
+  drops_ = [](Topic topic, const Bytes&) { return topic == Topic::DataPackets; };
+  send(10);
+  run(3s);
+  const Time stall_ends = now_ + 300ms;
+  drops_frame_ = [&](uint32_t, uint32_t, const Bytes&) { return now_ < stall_ends; };
+  for (int i = 0; i < 30; ++i) {
+    send(10);
+    run(50ms);
+  }
+  EXPECT_TRUE(all_arrived());
+}
+
+TEST_F(LinksTest, CallsNeedNoConnectionThoughManyPeersAreStalled) {
+  drops_frame_ = [](uint32_t, uint32_t, const Bytes&) { return true; };
+  for (uint32_t id = 3; id <= 16; ++id) {
+    map_.members[id] = {.address = {id}, .incarnation = id};
+    ends_.try_emplace(id, *this, id);
+    ends_.at(1).links.send(id, Lane::Bulk, Bytes(std::string(100'000, '.')));
+  }
+  run(1s);
+  for (const NodeId id : {2, 3}) ends_.at(1).links.send(id, Lane::Calls, Bytes(std::string(6000, '.')));
+  map_.members[3].suspected = true;
+  run(1s);
+  EXPECT_EQ(ends_.at(3).got.size(), 1U) << "its lease is running out";
+  EXPECT_TRUE(ends_.at(2).got.empty()) << "its connection may only be slow";
+  run(5s);
+  EXPECT_EQ(ends_.at(2).got.size(), 1U);
+}
+
 TEST_F(LinksTest, ReportsPeersThatNoConnectionReachesThoughSmallCallsDo) {
   std::set<NodeId> peers;
   for (uint32_t id = 2; id <= 16; ++id) {

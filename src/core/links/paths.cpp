@@ -125,13 +125,22 @@ bool Paths::begin_trickle(Peer& peer, Time now) {
   const Channel& calls = peer.channels[index(Lane::Calls)];
   const bool is_stuck =
       now - calls.moved_at >= peers_.paced(kProbeAfter) + peer.slack || (calls.broken && calls.patience > 0s);
-  if (!peer.takes_data_packets() || !is_stuck || calls.out.acknowledged() >= calls.framed ||
-      stalled_before_ > kMostBlockedPeers)
-    return false;
+  if (!peer.takes_data_packets() || !is_stuck || calls.out.acknowledged() >= calls.framed) return false;
+  // Among many stalled peers it first gets two new connections, unless its lease may be running out.
+  const Member* member = map_.find(peer.id);
+  const bool is_urgent =
+      calls.patience > peers_.paced(kFirstPatience) || (member != nullptr && member->suspected);
+  if (stalled_before_ > kMostBlockedPeers && !is_urgent) return false;
   KS_PROBE("links: stuck calls go in datagrams");
   peer.stuck_at = peer.retest_at = now;
   restart(peer, Lane::Calls, false);
   return true;
+}
+
+// The datagrams may not have passed, and frames behind them would then stick again.
+void Paths::end_trickle(Peer& peer) {
+  if (std::exchange(peer.stuck_at, kNever) != kNever && !peer.channels[index(Lane::Calls)].flight.empty())
+    restart(peer, Lane::Calls, false);
 }
 
 void Paths::retest(Peer& peer, Time now) {
@@ -141,7 +150,8 @@ void Paths::retest(Peer& peer, Time now) {
   if (hop == nullptr || now < peer.retest_at) return;
   // A slow connection gets ever longer. One to a relay carries other streams too, so it is first tried as it
   // is.
-  peer.retest_at = now + std::clamp(now - peer.stuck_at, patience, 3 * patience);
+  const Duration least = stalled_before_ > kMostBlockedPeers ? 3 * patience : patience;
+  peer.retest_at = now + std::clamp(now - peer.stuck_at, least, 3 * patience);
   const bool doubts_relay = peer.relay != kNoNode && now - peer.stuck_at >= patience;
   if (peer.relay == kNoNode || doubts_relay) reconnect(*hop, Lane::Calls);
   network_.send(*hop, Lane::Calls,
@@ -246,7 +256,6 @@ void Paths::on_answer(Peer& peer, const Ping& answer) {
         !channel.flight.empty()) {
       KS_PROBE("links: a peer gave up datagrams");
       peer.pad_at = now + Peer::kPadEvery;
-      peer.stuck_at = kNever;
     }
     if (!channel.broken && !stale && !overdue) continue;
     channel.patience = std::clamp(channel.patience * (overdue ? 2 : 1), peers_.paced(kFirstPatience),

@@ -30,6 +30,7 @@ class Paths {
   void check_all(Time now);
 
   void on_answer(Peer& peer, const Ping& answer);
+  void end_trickle(Peer& peer);
   void on_connection_lost(const Address& address, Lane lane);
   void note_sharing(NodeId hop, Lane lane);
   void reroute(Peer& peer, NodeId relay);

@@ -70,9 +70,11 @@ struct Peer {
            });
   }
 
-  bool takes_data_packets() const {
-    return met && pad_at == kNever && (relay == kNoNode || (knock_at != kNever && !is_cut));
-  }
+  bool takes_data_packets() const { return met && (relay == kNoNode || (knock_at != kNever && !is_cut)); }
+
+  // What stopped the connection may be a link that drops large packets, so a trickle fits IPv4's least MTU of
+  // 576.
+  size_t piece_size() const { return trickles() ? 400 : Flight::kPiece; }
 
   bool has_direct_path() const {
     return met && relay == kNoNode && unanswered_since == kNever && pad_at == kNever;
