@@ -864,3 +864,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A spread `flock` on a shared folder held nothing](bugs/spread-folder-lock-ends.md)
 - [Spread workers' lines were torn on a slow terminal](bugs/spread-terminal-tears-lines.md)
 - [A spread worker uses its own machine's local files](bugs/spread-uses-own-files.md)
+- [Claimed messages were lost when many nodes' TCP was blocked](bugs/blocked-rack-loses-messages.md)
+- [Retired voters with old folders started a second cluster](bugs/old-voters-fork-cluster.md)
+- [A link that dropped large packets lost claimed messages](bugs/small-mtu-loses-messages.md)
+- [A node was expelled when one path lost TCP and then UDP](bugs/worsening-path-expels.md)
