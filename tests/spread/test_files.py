@@ -249,6 +249,16 @@ def test_a_worker_changes_its_limit_on_file_sizes(cluster, folder):
     """)
 
 
+def test_a_worker_raises_its_limit_on_open_files(cluster, folder):
+    agree(cluster, folder, """
+        import resource
+        wait(start('''
+        import resource
+        resource.setrlimit(resource.RLIMIT_NOFILE, (99, 99)); say(min(libc.open(b"/dev/fd/9", 1) for _ in range(50)) > 0)
+        ''', lambda: (os.dup2(os.open("log", os.O_WRONLY | os.O_CREAT), 9), resource.setrlimit(resource.RLIMIT_NOFILE, (40, 99)))))
+    """)
+
+
 def test_a_loose_file_is_read_and_written_at_one_offset(cluster, folder):
     agree(cluster, folder, """
         with open("data", "w") as file: file.write("0123456789")

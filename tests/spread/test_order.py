@@ -217,3 +217,41 @@ def test_no_input_passes_a_signal_behind_those_of_a_workers_worker(delayed, fold
         handle = os.pidfd_open(pid)
         say({[pidfd_send_signal(handle, each) for each in numbers] and os.write(into, b".") and os.read(results, 1) for _ in range(20)}, wait(pid))
     """, "--per-node", 1)
+
+
+STALL = """
+        def stall(pid, go):
+            "Holds the stand-in for a while. A tracer's stop is not passed on."
+            out, into = os.pipe()
+            while libc.semctl(go, 0, 14) == 0: time.sleep(.001)
+            if not (tracer := os.fork()):
+                assert libc.ptrace(0x4206, pid, 0, 0) == libc.ptrace(0x4207, pid, 0, 0) == 0
+                wait(pid); os.write(into, b"."); time.sleep(.6); os._exit(0)
+            os.read(out, 1); semop(go, 1); return tracer"""
+
+
+@pytest.mark.parametrize("code", [
+    "libc.semop({gate}, (ctypes.c_short * 6)(0, 1, 0, 0, -1, 0x1000), 2); write()",
+    "wait(os.fork() or write()); semop({gate}, 1)",
+], ids=["undo", "parents_post"])
+def test_a_dead_writers_last_write_comes_before_its_lock_is_free(delayed, folder, code):
+    agree(delayed, folder, STALL + """
+        gate, go = (libc.semget(0, 1, 0o600) for _ in range(2)); os.dup2(os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC), 9)
+        pid = start_ready(f'''
+        def write(): setitimer(ITIMER_REAL, .1); os.pwrite(9, b"old", 0); pause()
+        ready(); semop({go}, -1); """ + code + """''')
+        tracer = stall(pid, go); semop(gate, -1); os.pwrite(9, b"new", 0)
+        say(wait(tracer), wait(pid), open("log").read())
+    """)
+
+
+def test_a_dead_reader_takes_no_later_input(delayed, folder):
+    agree(delayed, folder, STALL + """
+        go = libc.semget(0, 1, 0o600); out, into = os.pipe()
+        pid = start_ready(f'''
+        ready(); semop({go}, -1); wait(os.fork() or (setitimer(ITIMER_REAL, .1), os.read(0, 9)))
+        os.mkdir("reaped"); say(read_all(0))''', lambda: os.dup2(out, 0))
+        tracer = stall(pid, go)
+        while libc.rmdir(b"reaped"): time.sleep(.001)
+        os.write(into, b"task"); os.close(into); say(wait(tracer), wait(pid))
+    """)

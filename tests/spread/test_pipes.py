@@ -288,6 +288,7 @@ SHORT_CALLS = {
     "vmsplice": "result = libc.vmsplice(9, (ctypes.c_char_p * 2)(bytes(200000), 200000), 1, 0) > 0",
     "time_out": "import socket; ends = socket.socketpair(); ends[0].setsockopt(1, socket.SO_RCVTIMEO, bytes((ctypes.c_long * 2)(0, 50000)));"
                 "result = libc.splice(ends[0].fileno(), None, 9, None, 9, 0), ctypes.get_errno()",
+    "no_peer": "import socket; end = socket.socket(); result = libc.splice(end.fileno(), None, 9, None, 9, 0), ctypes.get_errno()",
     "end_at_the_limit": "import resource; resource.setrlimit(resource.RLIMIT_FSIZE, (2, -1)); out, into = os.pipe(); os.write(into, b'ab'); os.close(into);"
                         "result = [libc.splice(out, None, 8, None, 9, 0) for _ in range(2)]",
 }
@@ -306,3 +307,13 @@ def test_a_runtime_that_unblocks_its_pipes_leaves_the_terminal_alone(cluster, fo
         keys, terminal = os.openpty()
         say(wait(start("os.isatty(1) or os.set_blocking(1, False)", lambda: os.dup2(terminal, 1))), os.get_blocking(terminal))
     """)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: fast-pipe-fills-early")
+def test_output_that_fits_a_pipe_fits_a_fast_one(cluster, folder):
+    agree(cluster, folder, """
+        import select
+        out, into = os.pipe()
+        pid = start_ready("[os.write(1, bytes(5000)) for _ in range(10)]; ready(); os._exit(0)", lambda: os.dup2(into, 1))
+        say(len(select.select([os.pidfd_open(pid)], [], [], 3)[0])); os.close(into); read_all(out); wait(pid)
+    """, "--fast-pipes")

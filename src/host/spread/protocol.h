@@ -210,8 +210,10 @@ struct PipeCall {
   bool may_stop = false;  // the caller heeds the signal that a terminal has for the background
   std::string bytes;
   uint32_t request = 0;  // of a Control, which is a terminal's ioctl on the bytes, or else on the size
+  int32_t thread = 0;    // that waits for it, as its machine numbers it
 
-  KS_FIELDS(number, verb, stream, size, may_stop, bytes, request)
+  bool moves_data() const { return verb == Verb::Read || verb == Verb::Write; }
+  KS_FIELDS(number, verb, stream, size, may_stop, bytes, request, thread)
 };
 
 // For the stand-in to make on one of its regular files, after it has acted on all earlier messages.
@@ -248,12 +250,14 @@ struct FileCall {
   int32_t flags = 0;   // the file's, a seek's origin, a mode, or the stream that a splice reads
   std::string bytes;
   uint64_t size_limit = 0;  // the caller's RLIMIT_FSIZE, if the file may grow
+  int32_t thread = 0;       // as in a PipeCall
 
   bool writes() const { return verb == Verb::Write || verb == Verb::Splice; }
   bool may_grow() const {
     return writes() || verb == Verb::Truncate || verb == Verb::Allocate || verb == Verb::Reserve;
   }
-  KS_FIELDS(number, verb, descriptor, offset, size, flags, bytes, size_limit)
+  bool moves_data() const { return may_grow(); }
+  KS_FIELDS(number, verb, descriptor, offset, size, flags, bytes, size_limit, thread)
 };
 
 // The same for a lock. An Interrupt has the number of the call whose wait it ends, and no answer of its own.
@@ -345,6 +349,16 @@ struct Sync {
   KS_FIELDS(number)
 };
 
+// From the host's agent, for a process that has died in a call. It comes back once the stand-in has made the
+// earlier calls, or never will. It waits for no signal and not for the runner, since those can wait for an
+// exit.
+struct Fence {
+  uint64_t number = 0;
+  bool ends_worker = false;  // so a stopped stand-in may run again
+
+  KS_FIELDS(number, ends_worker)
+};
+
 // The stand-in's parent has ended.
 struct Adopted {
   int32_t parent = 0;
@@ -402,6 +416,6 @@ struct Abandoned {
 
 using Message = std::variant<Launch, Started, Refused, Data, Flow, Signal, Kill, Done, Flush, Adopted,
                              Stopped, Ended, Taken, Abandoned, Sync, Entered, FileCall, FileAnswer, LockCall,
-                             PipeCall, DeathSignalCall, Heir, Detoured, DetourEnded, LeaveGroupCall>;
+                             PipeCall, DeathSignalCall, Heir, Detoured, DetourEnded, LeaveGroupCall, Fence>;
 
 }  // namespace keyspan::spread

@@ -10,6 +10,7 @@
 
 #include "os/descriptors.h"
 #include "os/pidfd.h"
+#include "os/proc_stat.h"
 
 namespace keyspan::agent {
 namespace {
@@ -17,10 +18,16 @@ namespace {
 constexpr uint64_t kTakenAtATime = 256 << 10;
 constexpr Duration kLookInterval = 10ms;
 
+// From /proc/PID/cgroup, whose other lines change as a process exits.
+std::string unified_cgroup(const std::string& lines) {
+  return lines.substr(std::min(lines.rfind("0::/"), lines.size()));
+}
+
 }  // namespace
 
 // Each runner ends once it finds its channel closed.
 Guests::~Guests() {
+  context_.server.remove_observer(*this);
   context_.server.set_gate(nullptr);
   std::vector<pid_t> pids;
   pids.reserve(runners_.size());
@@ -39,6 +46,10 @@ void Guests::on_message(const Origin& origin, const WorkerMessage& whole, const 
   const Key key(origin, whole.worker);
   if (const auto* launch = std::get_if<spread::Launch>(&message)) start(key, *launch);
   const auto found = guests_.find(key);
+  if (const auto* fence = std::get_if<spread::Fence>(&message); fence != nullptr && found != guests_.end()) {
+    auto& exits = found->second.exits;
+    while (!exits.empty() && exits.begin()->first <= fence->number) exits.extract(exits.begin());
+  }
   if (found == guests_.end() || !found->second.channel) return;
   Guest& guest = found->second;
   guest.taken += whole.cost();
@@ -47,6 +58,7 @@ void Guests::on_message(const Origin& origin, const WorkerMessage& whole, const 
   if (const auto* sync = std::get_if<spread::Sync>(&message)) return void(guest.syncs_back = sync->number);
   if (std::holds_alternative<spread::Abandoned>(message))
     return void(shutdown(guest.channel->socket(), SHUT_WR));
+  if (const auto* answer = std::get_if<spread::FileAnswer>(&message)) guest.transfers.erase(answer->number);
   if (const auto* adopted = std::get_if<spread::Adopted>(&message)) guest.parent = adopted->parent;
   guest.channel->send(message);
 }
@@ -87,13 +99,51 @@ bool Guests::has_output_arrived(const std::string& cgroup, uint64_t& sync) {
   Guest& guest = found->second;
   if (sync == 0) {
     std::array<pollfd, 2> signs{{{guest.unread_output.get(), POLLIN}, {guest.read_output.get(), POLLIN}}};
-    if (eventfd_t reads = 0; ::poll(signs.data(), signs.size(), 0) != 0) {
+    if (eventfd_t reads = 0; ::poll(signs.data(), signs.size(), 0) != 0 || has_dead_transfer(guest)) {
       eventfd_read(guest.read_output.get(), &reads);
       guest.channel->send(spread::Sync{++guest.syncs_sent});
     }
     if (guest.syncs_back < guest.syncs_sent) sync = guest.syncs_sent;
   }
   return guest.syncs_back >= sync;
+}
+
+// On Linux a killed thread's read or write is over before its undo, and before anyone sees its end. Here such
+// a call goes no further, or else the exit waits for a fence behind it. A process that has made no System V
+// call is not held, but the worker's next announcement is.
+bool Guests::admit(Guest& guest, const spread::Message& message) {
+  const auto note = [&](const auto* call) {
+    if (call == nullptr || call->thread == 0 || !call->moves_data()) return true;
+    if (os::ProcStat(call->thread).is_dying()) {
+      guest.channel->send(spread::FileAnswer{call->number, -EINTR});
+      return false;
+    }
+    guest.transfers[call->number] = call->thread;
+    return true;
+  };
+  return note(std::get_if<spread::FileCall>(&message)) && note(std::get_if<spread::PipeCall>(&message));
+}
+
+bool Guests::has_dead_transfer(const Guest& guest) {
+  return std::ranges::any_of(guest.transfers,
+                             [](const auto& call) { return os::ProcStat(call.second).is_dying(); });
+}
+
+void Guests::on_lodger_leaving(programs::ProcessId process, pid_t host_pid,
+                               const programs::ExitHold& saving) {
+  std::string cgroup;
+  for (auto& [key, guest] : guests_) {
+    if (guest.transfers.empty() || is_silent_ || is_expelled(key.first)) continue;
+    if (cgroup.empty()) cgroup = unified_cgroup(os::read_proc(host_pid, "cgroup"));
+    if (unified_cgroup(guest.cgroup) != cgroup || !has_dead_transfer(guest)) continue;
+    guest.exits[++last_fence_] = saving;
+    report(key, spread::Fence{last_fence_, process == context_.server.process_with(guest.pid)});
+  }
+}
+
+void Guests::fall_silent() {
+  is_silent_ = true;
+  for (auto& [key, guest] : guests_) std::exchange(guest.exits, {});
 }
 
 os::Fd Guests::start_runner(Guest& guest, sysv::KeySpaceId space) {
@@ -143,6 +193,7 @@ void Guests::on_readable(Key key) {
       guest.cgroup = entered->cgroup;
       continue;
     }
+    if (!admit(guest, *message)) continue;
     report(key, *message);
     const auto* end = std::get_if<spread::Ended>(&*message);
     if (end != nullptr) guest.place = guest.permit = nullptr;
@@ -190,8 +241,10 @@ bool Guests::is_expelled(const Origin& origin) const {
 }
 
 void Guests::on_map_changed() {
-  for (const auto& [key, guest] : guests_) {
-    if (guest.channel && is_expelled(key.first)) shutdown(guest.channel->socket(), SHUT_WR);
+  for (auto& [key, guest] : guests_) {
+    if (!is_expelled(key.first)) continue;
+    if (guest.channel) shutdown(guest.channel->socket(), SHUT_WR);
+    std::exchange(guest.exits, {});
   }
 }
 

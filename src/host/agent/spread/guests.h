@@ -8,11 +8,13 @@ namespace keyspan::agent {
 
 // The host's side of spreading. It starts a runner for each worker that another node sends, and passes
 // messages between the two.
-class Guests {
+class Guests final : programs::ProcessObserver {
  public:
   Guests(SpreadContext& context, Placer& placer, StandIns& stand_ins)
-      : context_(context), placer_(placer), stand_ins_(stand_ins) {}
-  ~Guests();
+      : context_(context), placer_(placer), stand_ins_(stand_ins) {
+    context_.server.add_observer(*this);
+  }
+  ~Guests() override;
 
   void on_message(const Origin& origin, const WorkerMessage& whole, const spread::Message& message);
 
@@ -27,7 +29,7 @@ class Guests {
 
   // The node's programs are being killed, and may be let go before their undo. So their origins hear no more,
   // and learn of their ends from the map.
-  void fall_silent() { is_silent_ = true; }
+  void fall_silent();
 
   // Each guest's parent, by its pid.
   std::map<int32_t, int32_t> parents() const;
@@ -55,6 +57,8 @@ class Guests {
     uint64_t syncs_sent = 0;
     uint64_t syncs_back = 0;
     std::vector<Pending> awaiting_end;
+    std::map<uint64_t, pid_t> transfers;  // the threads of the open calls that move data, by their numbers
+    std::map<uint64_t, programs::ExitHold> exits;  // by the fence that each awaits
   };
 
   struct Runner {
@@ -63,6 +67,13 @@ class Guests {
     os::EventLoop::Watch watch;
   };
 
+  void on_lodger_leaving(programs::ProcessId process, pid_t host_pid,
+                         const programs::ExitHold& saving) override;
+  void on_exec(programs::ProcessId) override {}
+  void on_exit(programs::ProcessId) override {}
+
+  static bool admit(Guest& guest, const spread::Message& message);
+  static bool has_dead_transfer(const Guest& guest);
   void start(const Key& key, const spread::Launch& launch);
   os::Fd start_runner(Guest& guest, sysv::KeySpaceId space);
   bool is_expelled(const Origin& origin) const;
@@ -77,6 +88,7 @@ class Guests {
   std::map<Key, Guest> guests_;
   std::set<Key> lost_;  // whose runners have gone without a last word
   std::map<pid_t, Runner> runners_;
+  uint64_t last_fence_ = 0;
   Time next_look_;
   bool is_silent_ = false;
   const std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // last, since a guest that goes ends a loan

@@ -84,7 +84,8 @@ void StandIns::on_request(Worker& worker, spread::Message& message) {
     if (!std::exchange(worker.has_asked, true)) on_launch(worker, std::move(*launch));
   } else if (const auto* heir = std::get_if<spread::Heir>(&message)) {
     worker.heir = context_.server.host_thread(heir->pid);
-  } else if (std::holds_alternative<spread::Sync>(message)) {
+  } else if (std::holds_alternative<spread::Sync>(message) ||
+             std::holds_alternative<spread::Fence>(message)) {
     post(worker, message);  // it tells the worker nothing
   } else if (std::holds_alternative<spread::Flow>(message) ||
              std::holds_alternative<spread::Adopted>(message) ||
@@ -101,6 +102,7 @@ void StandIns::on_hang_up(Worker& worker) {
   if (worker.heir != 0) deliver_unblockable(worker, SIGKILL, true);
   worker.flushes.clear();
   for (const auto& done : std::exchange(worker.kills, {})) done(ESRCH);
+  post(worker, worker.fence);
   post(worker, spread::Abandoned{});
   forget_if_over(worker);
 }
@@ -193,6 +195,7 @@ void StandIns::on_message(const Origin& host, uint64_t number, const spread::Mes
   if (const auto* stop = std::get_if<spread::Stopped>(&message))
     return has_stop_under_way(worker) ? void() : on_stopped(worker, stop->signal);
   if (const auto* end = std::get_if<spread::Ended>(&message)) return on_ended(worker, *end);
+  if (const auto* fence = std::get_if<spread::Fence>(&message)) return on_fence(worker, *fence);
   if (std::holds_alternative<spread::Detoured>(message)) return on_detour(worker);
   if (const auto* end = std::get_if<spread::DetourEnded>(&message)) return end_detour(worker, end->unsent);
   if (const auto* taken = std::get_if<spread::Taken>(&message)) {

@@ -78,6 +78,8 @@ class StandIns final : programs::ProcessObserver {
     std::deque<std::function<void(int)>> kills;
     programs::ExitHold exit;
     uint64_t continues = 0;
+    spread::Fence fence;  // the latest
+    bool is_ending = false;
     bool has_asked = false;
     bool awaits_node = false;
     bool is_stopped = false;
@@ -110,6 +112,7 @@ class StandIns final : programs::ProcessObserver {
   static bool has_stop_under_way(const Worker& worker);
   void pass_on(Worker& worker, spread::Message news);
   void on_signal_request(Worker& worker, const spread::Message& message);
+  void on_fence(Worker& worker, const spread::Fence& fence);
   void on_stopped(Worker& worker, int signal);
   void deliver(Worker& worker, Delivery delivery);
   void on_detour(Worker& worker);

@@ -143,6 +143,7 @@ void StandIns::on_leaving(programs::ProcessId process, sysv::KeySpaceId, bool, c
   if (found == by_process_.end()) return;
   Worker& worker = *found->second;
   if (std::exchange(worker.is_leaving, true) || !worker.host || !worker.place) return;
+  post(worker, worker.fence);
   worker.exit = context_.server.delay_exit(worker.who.subject.pid);
   const bool for_group = is_due(programs::proc::due_signals(worker.witness).fatal, SIGKILL) ||
                          os::ProcStat(worker.witness).is_dying();
@@ -154,6 +155,14 @@ bool StandIns::has_stop_under_way(const Worker& worker) {
   return std::ranges::any_of(worker.deliveries, [](const Delivery& delivery) {
     return delivery.signal && (delivery.signal->number == SIGSTOP || delivery.signal->number == SIGCONT);
   });
+}
+
+void StandIns::on_fence(Worker& worker, const spread::Fence& fence) {
+  worker.fence = fence;
+  if (!worker.has_stand_in()) return post(worker, fence);
+  worker.channel->send(fence);
+  worker.is_ending |= fence.ends_worker;
+  if (fence.ends_worker) look_for_stop(worker);
 }
 
 void StandIns::on_stopped(Worker& worker, int signal) {
@@ -232,6 +241,10 @@ void StandIns::skip_flushes(Worker& worker) {
 void StandIns::look_for_stop(Worker& worker) {
   const pid_t process = worker.heir != 0 ? worker.heir : worker.who.host_pid;
   if (!worker.has_stand_in() || worker.launch || !is_stopped(process)) return;
+  if (worker.is_ending && worker.place) {
+    worker.is_stopped = true;
+    return on_stopped(worker, 0);
+  }
   // It cannot pass this on while it is stopped. It runs again once its worker has ended.
   if (worker.heir == 0 && !worker.has_lost_parent && has_pending(process, spread::kParentEndedFatally)) {
     worker.has_lost_parent = true;

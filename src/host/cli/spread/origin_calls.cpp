@@ -11,9 +11,9 @@ constexpr std::chrono::milliseconds kLookInterval{50};
 
 }  // namespace
 
-uint64_t OriginCalls::add(pid_t thread, Done done) {
+uint64_t OriginCalls::add(Open call) {
   if (open_.empty()) next_look_ = Clock::now() + kLookInterval;
-  open_[++last_number_] = {thread, std::move(done)};
+  open_[++last_number_] = std::move(call);
   return last_number_;
 }
 
@@ -28,6 +28,7 @@ int OriginCalls::look(bool at_once) {
     const auto& [number, call] = *next++;
     const shim::SignalSet pending = ThreadState(call.thread).pending();
     if ((pending & shim::signal_bit(SIGKILL)) != 0) {
+      if (call.needs_answer) continue;
       interrupt(number);
       on_answer({number, -EINTR});
     } else if ((pending & shim::signal_bit(SIGSTOP)) != 0) {  // the kernel may have woken only this thread

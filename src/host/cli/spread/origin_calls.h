@@ -25,7 +25,8 @@ class OriginCalls {
       if (call.writes()) written_.insert(call.descriptor);
       if (call.may_grow()) call.size_limit = thread == 0 ? RLIM_INFINITY : size_limit_of(thread);
     }
-    call.number = add(thread, std::move(done));
+    if constexpr (requires { call.thread; }) call.thread = thread;
+    call.number = add({thread, std::move(done), std::is_same_v<Call, PipeCall>});
     channel_.send(std::move(call));
     return last_number_;
   }
@@ -48,9 +49,10 @@ class OriginCalls {
   struct Open {
     pid_t thread = 0;
     Done done;
+    bool needs_answer = false;  // even if its thread is killed, which can leave by itself
   };
 
-  uint64_t add(pid_t thread, Done done);
+  uint64_t add(Open call);
 
   Channel& channel_;
   std::map<uint64_t, Open> open_;

@@ -164,11 +164,22 @@ void PipeCalls::attempt(uint32_t stream, const Transfer& transfer) {
   });
 }
 
+// What a reader cannot take, as when it has died, is kept for the next.
 void PipeCalls::ask(const Transfer& transfer, PipeCall made, const OriginCalls::Done& done) {
+  const auto on_stored = [this, done, verb = made.verb, stream = made.stream](int64_t copied,
+                                                                              const std::string& bytes) {
+    if (verb == Verb::Read && copied < std::ssize(bytes)) {
+      origin_.ask(
+          0,
+          PipeCall{
+              .verb = Verb::PutBack, .stream = stream, .bytes = bytes.substr(std::max<int64_t>(copied, 0))},
+          [](const FileAnswer&) {});
+    }
+    done({.result = copied});
+  };
   origin_.ask(transfer.call.thread(), std::move(made), [=, this](const FileAnswer& got) {
     if (transfer.call.is_write() || got.result <= 0) return done(got);
-    copier_.store(transfer.call, transfer.done, got.bytes,
-                  [done](int64_t copied, const std::string&) { done({.result = copied}); });
+    copier_.store(transfer.call, transfer.done, got.bytes, on_stored);
   });
 }
 

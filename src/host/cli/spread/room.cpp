@@ -20,7 +20,8 @@ int64_t ready_bytes(int file, short direction) {
   if (poll(&state, 1, 0) <= 0) return -EAGAIN;
   int unread = 0;
   marked(SYS_ioctl, file, FIONREAD, &unread);
-  if (direction == POLLIN) return state.revents == POLLHUP ? 0 : std::max(unread, 1);
+  if (direction == POLLIN)
+    return state.revents == POLLHUP && marked(SYS_fcntl, file, F_GETPIPE_SZ) > 0 ? 0 : std::max(unread, 1);
   if ((state.revents & (POLLERR | POLLHUP)) != 0) return -EPIPE;
   return std::max<long>(unread == 0 ? marked(SYS_fcntl, file, F_GETPIPE_SZ) : 0, PIPE_BUF);
 }

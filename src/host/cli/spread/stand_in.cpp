@@ -269,7 +269,7 @@ void StandIn::on_message(Message& message) {
   if (const auto* call = std::get_if<LeaveGroupCall>(&message)) serve(*call);
   if (std::holds_alternative<Started>(message)) on_started();
   if (std::holds_alternative<Flush>(message)) ++flushes_due_;
-  if (std::holds_alternative<Sync>(message)) channel_.send(message);
+  if (std::holds_alternative<Sync>(message) || std::holds_alternative<Fence>(message)) channel_.send(message);
   if (auto* call = std::get_if<FileCall>(&message)) {
     // A worker that could not start closes its files, and will need them here.
     if (!started_ && call->verb == FileCall::Verb::Close) call->verb = FileCall::Verb::Echo;
@@ -297,6 +297,10 @@ void StandIn::on_started() {
   }
   const rlimit none{RLIM_INFINITY, RLIM_INFINITY};
   setrlimit(RLIMIT_CPU, &none);
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;  // as the worker's may come to be
+  setrlimit(RLIMIT_NOFILE, &files);
   prctl(PR_GET_PDEATHSIG, &death_signal_);
   prctl(PR_SET_PDEATHSIG, mark_of_parents_end());
   tell(Started{});
