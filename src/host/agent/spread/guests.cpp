@@ -18,6 +18,12 @@ namespace {
 constexpr uint64_t kTakenAtATime = 256 << 10;
 constexpr Duration kLookInterval = 10ms;
 
+// Or gone. A look can also fail for want of a descriptor.
+bool is_dying(pid_t thread) {
+  const os::ProcStat stat(thread);
+  return stat.state() != '\0' ? stat.is_dying() : getsid(thread) < 0;
+}
+
 // From /proc/PID/cgroup, whose other lines change as a process exits.
 std::string unified_cgroup(const std::string& lines) {
   return lines.substr(std::min(lines.rfind("0::/"), lines.size()));
@@ -114,7 +120,7 @@ bool Guests::has_output_arrived(const std::string& cgroup, uint64_t& sync) {
 bool Guests::admit(Guest& guest, const spread::Message& message) {
   const auto note = [&](const auto* call) {
     if (call == nullptr || call->thread == 0 || !call->moves_data()) return true;
-    if (os::ProcStat(call->thread).is_dying()) {
+    if (is_dying(call->thread)) {
       guest.channel->send(spread::FileAnswer{call->number, -EINTR});
       return false;
     }
@@ -126,7 +132,7 @@ bool Guests::admit(Guest& guest, const spread::Message& message) {
 
 bool Guests::has_dead_transfer(const Guest& guest) {
   return std::ranges::any_of(guest.transfers,
-                             [](const auto& call) { return os::ProcStat(call.second).is_dying(); });
+                             [](const auto& call) { return is_dying(call.second); });
 }
 
 void Guests::on_lodger_leaving(programs::ProcessId process, pid_t host_pid,
@@ -137,7 +143,7 @@ void Guests::on_lodger_leaving(programs::ProcessId process, pid_t host_pid,
     if (cgroup.empty()) cgroup = unified_cgroup(os::read_proc(host_pid, "cgroup"));
     if (unified_cgroup(guest.cgroup) != cgroup || !has_dead_transfer(guest)) continue;
     guest.exits[++last_fence_] = saving;
-    report(key, spread::Fence{last_fence_, process == context_.server.process_with(guest.pid)});
+    report(key, spread::Fence{last_fence_, process == context_.server.process_with(guest.pid) && is_dying(host_pid)});
   }
 }
 

@@ -239,7 +239,8 @@ void RemoteFiles::write(const fuse_in_header& header, std::span<const std::byte>
   }
   call.flags = is_from_mapping ? 0 : static_cast<int32_t>(piece.flags);
   call.bytes.assign(reinterpret_cast<const char*>(&body[sizeof piece]), piece.size);
-  origin_.ask(thread, std::move(call), [=, this](const FileAnswer& got) {
+  // A mapping's pages are written even for a thread that is dying.
+  origin_.ask(is_from_mapping ? 0 : thread, std::move(call), [=, this](const FileAnswer& got) {
     if (got.result >= 0) return answer(header.unique, fuse_write_out{static_cast<uint32_t>(got.result)});
     signal_if_too_large(thread, got.result);
     send(header.unique, static_cast<int>(-got.result));
