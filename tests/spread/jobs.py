@@ -31,6 +31,9 @@ def wait(pid, options=0): return os.waitpid(pid, options)[1]
 def pipe(): return os.pipe2(0)
 def read_all(file): return b"".join(iter(lambda: os.read(file, 65536), b""))
 def semop(id, by, flags=0): assert libc.semop(id, (ctypes.c_short * 3)(0, by, flags), 1) == 0
+def die_soon():
+    assert libc.syscall(222, 1, (ctypes.c_int * 16)(0, 0, SIGKILL), ctypes.byref(timer := ctypes.c_int())) == 0
+    assert libc.syscall(223, timer, 0, (ctypes.c_long * 4)(0, 0, 0, 100_000_000), None) == 0
 def take(id):
     while libc.semop(id, (ctypes.c_short * 3)(0, -1, 0), 1): assert ctypes.get_errno() == 4
 os.environ.setdefault("HOME_NODE", node())

@@ -238,7 +238,7 @@ def test_a_dead_writers_last_write_comes_before_its_lock_is_free(delayed, folder
     agree(delayed, folder, STALL + """
         gate, go = (libc.semget(0, 1, 0o600) for _ in range(2)); os.dup2(os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC), 9)
         pid = start_ready(f'''
-        def write(): setitimer(ITIMER_REAL, .1); os.pwrite(9, b"old", 0); pause()
+        def write(): die_soon(); os.pwrite(9, b"old", 0); pause()
         ready(); take({go}); """ + code + """''')
         tracer = stall(pid, go); semop(gate, -1); os.pwrite(9, b"new", 0)
         say(wait(tracer), wait(pid), open("log").read())
@@ -249,7 +249,7 @@ def test_a_dead_writers_last_write_comes_before_its_lock_is_free(delayed, folder
 def test_so_it_does_before_a_file_announces_the_end_of_one_that_has_made_no_call(delayed, folder):
     agree(delayed, folder, STALL + """
         go = libc.semget(0, 1, 0o600); os.dup2(os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC), 9)
-        pid = start_ready(f"ready(); take({go}); os.system('timeout --foreground .2 echo old >&9'); os.mkdir('reaped')")
+        pid = start_ready(f"ready(); take({go}); wait(os.fork() or (die_soon(), os.pwrite(9, b'old', 0), pause())); os.mkdir('reaped')")
         tracer = stall(pid, go)
         while libc.rmdir(b"reaped"): time.sleep(.001)
         os.pwrite(9, b"new", 0); say(wait(tracer), wait(pid), open("log").read(3))
@@ -260,7 +260,7 @@ def test_a_dead_reader_takes_no_later_input(delayed, folder):
     agree(delayed, folder, STALL + """
         go = libc.semget(0, 1, 0o600); out, into = os.pipe()
         pid = start_ready(f'''
-        ready(); take({go}); wait(os.fork() or (setitimer(ITIMER_REAL, .1), os.read(0, 9)))
+        ready(); take({go}); wait(os.fork() or (die_soon(), os.read(0, 9)))
         os.mkdir("reaped"); say(read_all(0))''', lambda: os.dup2(out, 0))
         tracer = stall(pid, go)
         while libc.rmdir(b"reaped"): time.sleep(.001)

@@ -131,8 +131,7 @@ bool Guests::admit(Guest& guest, const spread::Message& message) {
 }
 
 bool Guests::has_dead_transfer(const Guest& guest) {
-  return std::ranges::any_of(guest.transfers,
-                             [](const auto& call) { return is_dying(call.second); });
+  return std::ranges::any_of(guest.transfers, [](const auto& call) { return is_dying(call.second); });
 }
 
 void Guests::on_lodger_leaving(programs::ProcessId process, pid_t host_pid,
@@ -143,7 +142,8 @@ void Guests::on_lodger_leaving(programs::ProcessId process, pid_t host_pid,
     if (cgroup.empty()) cgroup = unified_cgroup(os::read_proc(host_pid, "cgroup"));
     if (unified_cgroup(guest.cgroup) != cgroup || !has_dead_transfer(guest)) continue;
     guest.exits[++last_fence_] = saving;
-    report(key, spread::Fence{last_fence_, process == context_.server.process_with(guest.pid) && is_dying(host_pid)});
+    report(key, spread::Fence{last_fence_,
+                              process == context_.server.process_with(guest.pid) && is_dying(host_pid)});
   }
 }
 
