@@ -868,3 +868,8 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [Retired voters with old folders started a second cluster](bugs/old-voters-fork-cluster.md)
 - [A link that dropped large packets lost claimed messages](bugs/small-mtu-loses-messages.md)
 - [A node was expelled when one path lost TCP and then UDP](bugs/worsening-path-expels.md)
+- [With `--fast-pipes`, a pipe fills early](bugs/fast-pipe-fills-early.md)
+- [A dead spread worker's write overwrote the next lock holder's](bugs/spread-dead-holders-write-lands-late.md)
+- [A dead reader in a spread worker took later input](bugs/spread-dead-reader-takes-input.md)
+- [A spread worker got EMFILE below the limit that it had raised](bugs/spread-keeps-file-limit.md)
+- [A spread worker's `splice` took a socket's error for its end](bugs/spread-splice-error-reads-as-end.md)
