@@ -164,3 +164,16 @@ def test_a_call_does_not_wait_for_a_timer_that_was_set_anew(world, timer):
     counters = [world.set(0) for _ in range(3)]  # a thread that loses its core can miss a post, on Linux too
     with sending_late(world, 40):
         assert 2 in map(posts, counters)
+
+
+@pytest.mark.parametrize("linking", ["", "-static"])
+@pytest.mark.parametrize("way, expected", [("held", "1\n"), ("mixed", "2\n")])
+def test_a_timer_that_fires_after_the_answer_is_put_off_and_no_other_signal(world, linking, way, expected):
+    counter = world.set(0)
+    with sending_late(world, 40):
+        for timer in "alarm", "posix":
+            assert world.machines.run(VICTIM, [f"{CALLER}{linking}", way, timer, counter, 0]).stdout == expected
+
+
+def test_a_guarded_handler_reads_back_with_its_own_flags(world):
+    assert world.machines.run(VICTIM, [CALLER, "flags", "alarm", 0, 0]).stdout == "1\n"

@@ -65,8 +65,12 @@ def test_a_brief_stop_just_after_a_thaw_interrupts_a_semop(tmp_path):
 
 
 def checkpoint_under_timeout(cluster, *options):
-    """`timeout` keeps the only core from its first signal to its second, unless it waits in between."""
     job = '$SIG{TERM} = sub { $SIG{TERM} = "DEFAULT"; select undef, undef, undef, 0.05; print "saved"; exit }; kill ALRM, getppid; 1 while 1'
+    return under_timeout(cluster, job, *options)
+
+
+def under_timeout(cluster, job, *options):
+    """`timeout` keeps the only core from its first signal to its second, unless it waits in between."""
     alone = ["taskset", "-c", min(os.sched_getaffinity(0)), "chrt", "--fifo", "--reset-on-fork", 1]
     return cluster.keyspan("run", "--node", 0, *options, "--", *alone, "timeout", 60, "perl", "-e", job, stdin=subprocess.DEVNULL, check=False).stdout
 
@@ -74,6 +78,14 @@ def checkpoint_under_timeout(cluster, *options):
 def test_the_two_signals_of_timeout_merge():
     with LocalCluster(1) as cluster:
         assert [checkpoint_under_timeout(cluster) for _ in range(40)] == ["saved"] * 40
+
+
+def test_the_two_signals_of_timeout_merge_though_the_first_thread_blocks_them():
+    job = """use POSIX; $SIG{TERM} = sub { ++$runs }; sigprocmask(SIG_BLOCK, $term = POSIX::SigSet->new(SIGTERM)); kill ALRM, getppid;
+             $pending = POSIX::SigSet->new; sigpending($pending) until $pending->ismember(SIGTERM);
+             sigprocmask(SIG_UNBLOCK, $term); select undef, undef, undef, 0.05; print $runs"""
+    with LocalCluster(1) as cluster:
+        assert [under_timeout(cluster, job) for _ in range(10)] == ["1"] * 10
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: stop-undoes-wake")

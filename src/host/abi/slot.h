@@ -137,18 +137,15 @@ struct CallSite {
   }
 };
 
-// A timer that fired while a call was taking effect; see shim/signals/late_timers.h.
-struct FiredTimer {
-  static constexpr int32_t kAlarm = -1;
+// Whether a thread with these registers has run nothing since an ioctl in which a semop, msgsnd or msgrcv
+// took effect. Only for those does the shim put the next instruction's address in r10.
+constexpr bool has_just_taken_effect(uint64_t rip, uint64_t r10, int64_t rax) {
+  return r10 == rip && rax >= kAnswerBias;
+}
 
-  int32_t signal = 0;   // 0 if there is none
-  int32_t id = 0;       // from timer_create, or kAlarm
-  int64_t respite = 0;  // nanoseconds
-};
-
-// In r10 during the ioctl. If the tracer has caught a timer's signal at a successful return, it clears r10,
-// blocks all signals, and leaves the program's mask in r8.
-inline constexpr uint64_t kCatchTimers = 0x4B53'5449'4D45;
+constexpr bool is_from_timer(const siginfo_t& info) {
+  return info.si_code == SI_TIMER || (info.si_signo == SIGALRM && info.si_code == SI_KERNEL);
+}
 
 // The program may write anything here at any time. The agent copies what it needs, then checks the copy.
 struct alignas(64) Slot {
@@ -166,7 +163,7 @@ struct alignas(64) Slot {
   std::atomic<int32_t> return_address;
   Frame frame;
   CallSite site;
-  FiredTimer fired;  // comes with the answer
+  int64_t head_start;  // nanoseconds from the last call's start to its answer, or to an earlier signal
 
   void announce(const Intent& intent) {
     intended_id.store(intent.id, std::memory_order_relaxed);

@@ -15,7 +15,7 @@
 namespace keyspan::shim {
 
 struct Visit {
-  enum class Moment : uint32_t { Before, After };
+  enum class Moment : uint32_t { Before, After, Timer };
 
   programs::SystemCall call;
   Moment moment = Moment::Before;
@@ -26,6 +26,7 @@ struct Visit {
   bool may_be_musls = false;    // see review_removal
   bool has_own_filter = false;  // known only at an exec
   bool lost_preload = false;    // the same; the loader erases it from a set-user-ID program's environment
+  siginfo_t timer{};  // at that moment: a signal that the thread has taken; see shim/signals/late_timers.h
 };
 
 // Linux has never implemented this call. Its arguments are whether the shim has a result, the result,

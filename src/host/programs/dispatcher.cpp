@@ -28,7 +28,7 @@ bool exists(const Thread& thread) { return tgkill(thread.process.host_pid, threa
 bool catches(const Process& neighbour, int32_t pid, int signal) {
   const pid_t host_pid = find_host_thread(neighbour.host_pid, pid);
   return host_pid != 0 && usually_halts(signal) &&
-         (proc::due_signals(host_pid).catchable >> (signal - 1) & 1) != 0;
+         (proc::due_signals(host_pid).caught >> (signal - 1) & 1) != 0;
 }
 
 bool may_announce(Op op) {
@@ -395,7 +395,8 @@ void Dispatcher::finish(Thread& thread, sysv::Result result) {
   const bool is_outcome = gives_outcome(thread.call->op) && result.value >= 0;
   if (thread.call->transit || (!is_outcome && result.data.size() > ioctl.room))
     return write_output(thread, std::move(result));
-  if (result.value >= 0 && may_sleep(thread.call->op)) report_fired_timer(thread);
+  const Time undisturbed_until = thread.call->woken ? thread.call->woken_at : clock_.now();
+  thread.slot->head_start = (undisturbed_until - thread.call->start).count();
   thread.slot->ticket.store(0, std::memory_order_relaxed);
   forget_call(thread);
   if (is_outcome) return call_file_.answer(ioctl, Outcome{result.value, result.created});

@@ -80,7 +80,6 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   void interrupt(Thread& thread, Disturbance why);
   void restart(Thread& thread);
   bool must_yield_to_signal(Thread& thread);
-  void report_fired_timer(Thread& thread);
   void end_interrupted(Thread& thread, bool has_slept);
 
   // In dispatcher_parking.cpp.

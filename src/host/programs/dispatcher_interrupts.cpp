@@ -142,19 +142,6 @@ void Dispatcher::end_interrupted(Thread& thread, bool has_slept) {
   forget_call(thread);
 }
 
-// On Linux the call might have returned at once, and left the program all the time until the signal.
-void Dispatcher::report_fired_timer(Thread& thread) {
-  constexpr Duration kShortest = 1ms, kLongest = 50ms;
-  if (thread.stamp.alarm(thread.call->start) > clock_.now()) return;
-  call_file_.catch_up();
-  // It may not have run since. The first thread is the kernel's choice all the same.
-  if (!thread.call->woken && thread.host_tid != thread.process.host_pid) return;
-  const Time signalled = thread.call->woken ? thread.call->woken_at : clock_.now();
-  FiredTimer fired = find_fired_timer(thread.host_tid);
-  fired.respite = std::clamp(signalled - thread.call->start, kShortest, kLongest).count();
-  thread.slot->fired = fired;
-}
-
 bool Dispatcher::drop_saving_calls(ProcessId process) {
   bool any = false;
   for (const Key& key : thread_table_.threads_of(process)) {

@@ -117,7 +117,8 @@ DueSignals due_signals(pid_t tid) {
           .handled = handled,
           .stopping = by_default & kStops,
           .tracer = tracer,
-          .catchable = signals("\nSigCgt:") & ~signals("\nSigBlk:")};
+          .catchable = signals("\nSigCgt:") & ~signals("\nSigBlk:"),
+.caught = signals("\nSigCgt:")};
 }
 
 pid_t living_thread(pid_t pid) {

@@ -69,22 +69,10 @@ struct list_head {
   struct list_head* next;
   struct list_head* prev;
 };
-typedef struct {
-  unsigned long sig[1];
-} sigset_t;
 struct kernel_siginfo {
   int si_signo;
 };
-struct sigqueue {
-  struct list_head list;
-  struct kernel_siginfo info;
-};
-struct sigpending {
-  struct list_head list;
-  sigset_t signal;
-};
 struct signal_struct {
-  struct sigpending shared_pending;
   unsigned flags;
   struct hlist_head posix_timers;  // in older kernels, a ring
   struct hrtimer real_timer;
@@ -105,8 +93,6 @@ struct task_struct {
   struct kernel_siginfo* last_siginfo;
   struct sched_entity se;
   struct sched_info sched_info;
-  sigset_t blocked;
-  struct sigpending pending;
   struct list_head children;
   struct list_head sibling;
   struct signal_struct* signal;
@@ -216,34 +202,6 @@ SEC("raw_tp/none") int read_rest(void* unused) {
   if (task != NULL && bpf_core_field_exists(self->se.cfs_rq) &&
       bpf_core_field_exists(task->sched_info.last_arrival))
     call.rest = BPF_CORE_READ(self, se.cfs_rq, rq, clock) - BPF_CORE_READ(task, sched_info.last_arrival);
-  return 0;
-}
-
-SEC("raw_tp/none") int find_fired_timer(void* unused) {
-  enum { kMostSignals = 16, kAlarm = 14, kFromKernel = 0x80, kFromTimer = -2 };
-  const struct task_struct* task = find_thread(call.thread);
-  const struct list_head* ring = &BPF_CORE_READ(task, signal)->shared_pending.list;
-  const struct list_head* link = BPF_CORE_READ(ring, next);
-  const __u64 blocked = BPF_CORE_READ(task, blocked.sig[0]);
-  __u64 seen = BPF_CORE_READ(task, pending.signal.sig[0]), repeated = 0;
-  call.signal = 0;
-  for (int i = 0; i < kMostSignals && link != NULL && link != ring; ++i, link = BPF_CORE_READ(link, next)) {
-    struct {
-      int signal, error, code, padding, timer;
-    } info = {};
-    bpf_probe_read_kernel(&info, sizeof(info),
-                          (const void*)link - bpf_core_field_offset(struct sigqueue, list) +
-                              bpf_core_field_offset(struct sigqueue, info));
-    const int is_alarm = info.signal == kAlarm && info.code == kFromKernel;
-    const __u64 bit = 1ULL << ((info.signal - 1) & 63);
-    repeated |= seen & bit;
-    seen |= bit;
-    if (call.signal != 0 || (!is_alarm && info.code != kFromTimer) || (blocked & bit) != 0) continue;
-    call.signal = info.signal;
-    call.timer = is_alarm ? -1 : info.timer;
-  }
-  // The shim takes a signal back by its number, so it could take the wrong one.
-  if ((repeated >> ((call.signal - 1) & 63) & 1) != 0) call.signal = 0;
   return 0;
 }
 

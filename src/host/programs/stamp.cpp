@@ -17,7 +17,6 @@ struct Probe {
   bpf::Object object{stamp};
   int read_stamp = object.program("read_stamp");
   int read_rest = object.program("read_rest");
-  int find_fired_timer = object.program("find_fired_timer");
   int translate = object.program("translate");
   int find_last_child = object.program("find_last_child");
   int find_forker = object.program("find_forker");
@@ -67,12 +66,6 @@ Duration time_since_last_turn(pid_t host_tid) {
   probe().call->thread = host_tid;
   bpf::Object::run(probe().read_rest);
   return Duration(probe().call->rest);
-}
-
-FiredTimer find_fired_timer(pid_t host_tid) {
-  probe().call->thread = host_tid;
-  bpf::Object::run(probe().find_fired_timer);
-  return {.signal = probe().call->signal, .id = probe().call->timer};
 }
 
 uint64_t count_execs(pid_t host_tid) { return examine(host_tid).execs; }

@@ -4,7 +4,6 @@
 
 #include <cstdint>
 
-#include "abi/slot.h"
 #include "base/time.h"
 
 namespace keyspan::programs {
@@ -24,9 +23,6 @@ pid_t find_forker(pid_t host_pid);
 
 // Since the thread last got a core.
 Duration time_since_last_turn(pid_t host_tid);
-
-// One whose signal the thread is about to take.
-FiredTimer find_fired_timer(pid_t host_tid);
 
 // A number that grows at each exec, before the new program runs. 0 if the thread is gone.
 uint64_t count_execs(pid_t host_tid);

@@ -16,6 +16,4 @@ struct StampCall {
   __u32 outer_group;    // the same, even if only a group has that id now
   __s32 traced_signal;  // the one for which it has stopped for its tracer, or 0
   __s64 rest;           // nanoseconds since it last got a core
-  __s32 signal;         // of a timer, pending for its process and not blocked; or 0
-  __s32 timer;          // that one's id, or -1 for the process's alarm
 };

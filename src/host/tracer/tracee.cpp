@@ -316,6 +316,8 @@ void Tracee::visit(Visit::Moment moment, long result) {
 
   const uint64_t address = stack_ - sizeof(StackTop);
   StackTop top{.visit = {call_, moment, result, saved.signal_mask}};
+  saved.is_for_timer = moment == Visit::Moment::Timer;
+  if (saved.is_for_timer) top.visit.timer = info_of(thread_);
   top.visit.has_yielded = saved.registers.orig_rax >> kYieldedShift == kYielded;
   top.visit.has_own_filter = is_exec(call_.number) && warden::has_own_filter(thread_);
   top.visit.lost_preload = is_exec(call_.number) && os::auxiliary_value(thread_, AT_SECURE).value_or(0) != 0;
@@ -350,6 +352,7 @@ void Tracee::on_seccomp() {
   ptrace(PTRACE_SETREGSET, thread_, NT_X86_XSTATE, &state);
   set_signal_mask(saved_->signal_mask);
   user_regs_struct back = saved_->registers;
+  if (saved_->is_for_timer) return end_timers_visit(back, leaving.rsi != 0);
   const bool yields = has_result && programs::is_marshalled(call_.number) &&
                       static_cast<long>(leaving.rsi) == programs::kHandleFirst;
   if (yields) back.orig_rax = call_.number | kYielded << kYieldedShift;
@@ -366,6 +369,7 @@ void Tracee::on_seccomp() {
   if (has_result) {
     if (call_.number == SYS_msgsnd || call_.number == SYS_msgrcv)
       after_message_call_ = static_cast<long>(leaving.rsi) >= 0 ? back.rip : 0;
+    after_effect_ = programs::may_sleep(call_) && static_cast<long>(leaving.rsi) >= 0 ? back.rip : 0;
     visit_after_ = false;
     call_.number = -1;
   }
@@ -482,8 +486,9 @@ void Tracee::on_interrupt() {
 bool Tracee::pass_signal_back(int signal, Tracee& first) const {
   // The kernel never aims these at one thread by itself.
   constexpr std::array kForProcess{SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGALRM, SIGTERM, SIGWINCH};
+  const bool is_in_call = first.saved_ && (is_system_v(first.call_.number) || first.saved_->is_for_timer);
   const uint64_t unwanted = first.sleep_                                      ? first.sleep_->signal_mask
-                            : first.saved_ && is_system_v(first.call_.number) ? first.saved_->signal_mask
+                            : is_in_call ? first.saved_->signal_mask
                                                                               : ~uint64_t{0};
   const bool first_wants_it = this != &first && (unwanted >> (signal - 1) & 1) == 0;
   if (!first_wants_it || saved_ || took_signal_ || std::ranges::count(kForProcess, signal) == 0) return false;
@@ -497,7 +502,6 @@ bool Tracee::pass_signal_back(int signal, Tracee& first) const {
 int Tracee::on_signal(int signal) {
   allow_cancellation();  // or a handler's return would block it for good
   if (signal == kCancelSignal) put_off_cancellation();
-  if (!saved_ && space_->is_resident()) catch_timer();
   if (std::exchange(has_false_sigpipe_, false) && signal == SIGPIPE) return 0;
   if (const auto original = passed_back_.extract(signal); original && info_of(thread_).si_code == SI_TKILL)
     ptrace(PTRACE_SETSIGINFO, thread_, 0, &original.mapped());
@@ -533,24 +537,25 @@ void Tracee::put_off_cancellation() {
   cancel_at_ = os::SystemClock().now() + kTimeToLeaveLibc;
 }
 
-// See programs::kCatchTimers. The kernel leaves the signal pending, since it is blocked now.
-void Tracee::catch_timer() const {
-  user_regs_struct now = registers();
-  const auto returned = static_cast<int64_t>(now.rax);
-  if (now.orig_rax != SYS_ioctl || now.r10 != programs::kCatchTimers || !space_->is_in_shim(now.rip) ||
-      returned < programs::kAnswerBias)
-    return;
-  const siginfo_t info = info_of(thread_);
-  if (info.si_signo != SIGALRM && info.si_code != SI_TIMER) return;
-  // It would go behind another of its number, or merge with it.
-  std::array<siginfo_t, 16> pending{};
-  const __ptrace_peeksiginfo_args shared{0, PTRACE_PEEKSIGINFO_SHARED, pending.size()};
-  ptrace(PTRACE_PEEKSIGINFO, thread_, &shared, pending.data());
-  if (std::ranges::count(pending, info.si_signo, &siginfo_t::si_signo) != 0) return;
-  now.r10 = 0;
-  now.r8 = signal_mask();
-  set(now);
-  set_signal_mask(~uint64_t{0});
+bool Tracee::put_off_timer(int signal) {
+  if (signal == 0 || saved_ || call_.number >= 0 || !programs::is_from_timer(info_of(thread_))) return false;
+  const user_regs_struct now = registers();
+  const auto result = static_cast<int64_t>(now.rax);
+  const bool has_just_taken_effect =
+      space_->is_in_shim(now.rip) ? space_->is_resident() && programs::has_just_taken_effect(now.rip, now.r10, result)
+                                  : now.rip == after_effect_ && now.orig_rax == kNoCall && result >= 0;
+  if (!has_just_taken_effect || warden::is_ignored(thread_, signal) || warden::has_own_filter(thread_)) return false;
+  if (stack_ == 0) stack_ = space_->take_stack();
+  if (stack_ != 0) visit(Visit::Moment::Timer, 0);
+  return stack_ != 0;
+}
+
+// A signal that was put back comes again at once, and must then be delivered.
+void Tracee::end_timers_visit(user_regs_struct back, bool is_put_off) {
+  if (!is_put_off && space_->is_in_shim(back.rip)) back.r10 = 0;
+  if (!is_put_off) after_effect_ = 0;
+  set(with_result(back, back.rax));
+  saved_.reset();
 }
 
 void Tracee::allow_cancellation() {

@@ -60,6 +60,9 @@ class Tracee {
   // starts again after the handler, and must then not sleep.
   void yield_to(int signal) const;
 
+  // See shim/signals/late_timers.h. True if the signal will come again, and must not be delivered now.
+  bool put_off_timer(int signal);
+
   void resume(int signal = 0) const;
 
   // When it must be interrupted: a call that was started again times out, or a cancellation is due.
@@ -74,6 +77,7 @@ class Tracee {
     user_regs_struct registers;
     uint64_t signal_mask;
     std::vector<std::byte> vector_state;
+    bool is_for_timer = false;
   };
 
   // In a futex of a segment.
@@ -100,7 +104,7 @@ class Tracee {
   void let_stop_interrupt();
   int keep_handler_out(int signal) const;
   void put_off_cancellation();
-  void catch_timer() const;
+  void end_timers_visit(user_regs_struct back, bool is_put_off);
   void allow_cancellation();
   uint64_t signal_mask() const;
   void set_signal_mask(uint64_t mask) const;
@@ -149,6 +153,7 @@ class Tracee {
   std::map<int, siginfo_t> passed_back_;      // as they were first sent
   bool took_signal_ = false;                  // in its last call
   uint64_t after_message_call_ = 0;           // where its last msgsnd or msgrcv returned, if that succeeded
+  uint64_t after_effect_ = 0;  // where the last visit returned, if its semop, msgsnd or msgrcv took effect
   Time cancel_at_ = kNever;                   // while a cancellation is put off
 };
 

@@ -412,8 +412,9 @@ void Tracer::on_signal(pid_t thread, Tracee& tracee, int signal) {
   const int delivered = tracee.on_signal(signal);
   const auto first = tracees_.find(first_thread(thread));
   const bool passed = first != tracees_.end() && tracee.pass_signal_back(delivered, first->second);
-  if (!passed) tracee.yield_to(delivered);
-  tracee.resume(passed ? 0 : delivered);
+  if (passed || tracee.put_off_timer(delivered)) return tracee.resume();
+  tracee.yield_to(delivered);
+  tracee.resume(delivered);
 }
 
 os::Fd watch(int signal) {

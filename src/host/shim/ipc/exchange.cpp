@@ -43,19 +43,14 @@ using programs::Output;
   return result;
 }
 
-// See programs::kCatchTimers.
-long call_ioctl(int file, uint32_t command, uintptr_t output) {
+// See programs::has_just_taken_effect. The tracer may clear r10.
+long call_ioctl(int file, uint32_t command, uintptr_t output, Op op) {
   long result = SYS_ioctl;
-  register uint64_t mark asm("r10") = programs::kCatchTimers;
-  register SignalSet mask asm("r8") = 0;
-  asm volatile("syscall"
-               : "+a"(result), "+r"(mark), "+r"(mask)
-               : "D"(long{file}), "S"(long{command}), "d"(output)
-               : "rcx", "r11", "memory");
-  if (mark != 0) return result;
-  const SignalSet program_mask = mask;
-  put_off_pending_timer();
-  change_mask(SIG_SETMASK, program_mask);
+  const uint64_t kept = programs::may_sleep(op) ? UINT64_MAX : 0;
+  asm volatile("lea 1f(%%rip), %%r10\n and %[kept], %%r10\n syscall\n 1:"
+               : "+a"(result)
+               : "D"(long{file}), "S"(long{command}), "d"(output), [kept] "r"(kept)
+               : "rcx", "r10", "r11", "cc", "memory");
   return result;
 }
 
@@ -69,7 +64,6 @@ Seat* Exchange::begin() {
       if (prepare()) continue;
       return nullptr;
     }
-    seat->slot->fired = {};
     handlers_run_ = seat->handlers_run;
     ticket_ = seat->last_ticket = seat->last_ticket % UINT8_MAX + 1;
     seat->slot->ticket.store(ticket_, std::memory_order_relaxed);
@@ -127,8 +121,7 @@ std::optional<long> Exchange::submit(Seat& seat, Frame frame, Output output) {
   const uint32_t command = programs::ioctl_command(ticket_, std::min(output.size, kLargestOutput));
   const long returned = sleeps_in_visit
                             ? raw(kLeaveCall, file_, command, kOnlyToCall, output.address, !has_waited_)
-                            : call_ioctl(file_, command, output.address);
-  if (sleeps_in_visit) put_off_pending_timer();
+                            : call_ioctl(file_, command, output.address, frame.op);
   has_waited_ = true;
   if (sleeps_in_visit && returned == -EAGAIN) {
     note_due_handler(0);

@@ -31,6 +31,7 @@
 #include "shim/runtime/bad_pointers.h"
 #include "shim/runtime/descriptors.h"
 #include "shim/runtime/questions.h"
+#include "shim/signals/late_timers.h"
 #include "shim/signals/signals_blocked.h"
 
 namespace keyspan::shim {
@@ -160,7 +161,12 @@ void leave(std::optional<long> result, char* const* environment) {
 }
 
 extern "C" [[noreturn]] void keyspan_visit(Visit& visit) {
-  // Any visit may wait for other nodes. A call that may sleep sees to the program's signals itself.
+  if (visit.moment == Visit::Moment::Timer) {
+    const bool is_put_off = put_off_timer(visit.timer);
+    if (!is_put_off) put_back(visit.timer);
+    leave(is_put_off ? 1 : 0);
+  }
+  // Any other visit may wait for other nodes. A call that may sleep sees to the program's signals itself.
   if (!programs::may_sleep(visit.call)) unblock_unhandled(visit.signal_mask);
   std::optional<long> result = visit.result;
   if (visit.moment == Visit::Moment::Before) {

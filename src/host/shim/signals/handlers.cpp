@@ -37,6 +37,18 @@ constexpr size_t kGuards = 64;
 constexpr size_t kGuardSize = 32;
 [[gnu::used]] constinit std::array<std::atomic<Handler>, kGuards> guarded asm("keyspan_guarded"){};
 
+extern "C" [[gnu::visibility("hidden")]] void keyspan_guards();
+
+Handler guard_at(size_t index) { return reinterpret_cast<Handler>(&keyspan_guards) + index * kGuardSize; }
+
+bool is_guard(Handler address) {
+  return address >= guard_at(0) && address < guard_at(kGuards) && address % kGuardSize == 0;
+}
+
+// A guard must know where its signal comes from, so its action has SA_SIGINFO. For these, the program did not
+// ask for that, and is not shown it.
+constinit std::atomic<SignalSet> with_added_info = 0;
+
 // These cannot be put off.
 constexpr SignalSet kFaults = signal_bit(SIGILL) | signal_bit(SIGTRAP) | signal_bit(SIGABRT) |
                               signal_bit(SIGBUS) | signal_bit(SIGFPE) | signal_bit(SIGSEGV) |
@@ -45,14 +57,24 @@ constexpr SignalSet kFaults = signal_bit(SIGILL) | signal_bit(SIGTRAP) | signal_
 // Fortran gives these its handler for faults, and proofs know that one by its address.
 constexpr SignalSet kCrashes = signal_bit(SIGQUIT) | signal_bit(SIGXCPU) | signal_bit(SIGXFSZ);
 
-// For a signal that is to come again. Returns its action's flags.
-uint64_t undo_reset(int signal, Handler guard) {
+// For a signal that is to come again.
+void undo_reset(int signal, Handler guard) {
   SignalAction action = SignalAction::of(signal);
-  if (action.is_default() && (action.flags & SA_RESETHAND) != 0) {
-    action.handler = guard;
-    raw(SYS_rt_sigaction, signal, &action, nullptr, sizeof(SignalSet));
-  }
-  return action.flags;
+  if (!action.is_default() || (action.flags & SA_RESETHAND) == 0) return;
+  action.handler = guard;
+  raw(SYS_rt_sigaction, signal, &action, nullptr, sizeof(SignalSet));
+}
+
+bool is_filled_in(int signal, const siginfo_t& info) {
+  return (SignalAction::of(signal).flags & SA_SIGINFO) != 0 && info.si_signo == signal;
+}
+
+// Of signals that are due together, each interrupts the guard of the one before, at its first instruction.
+bool has_just_taken_effect(const ucontext_t& context) {
+  const greg_t* saved = context.uc_mcontext.gregs;
+  while (is_guard(saved[REG_RIP]) && saved[REG_RDX] == saved[REG_RSP] + greg_t{sizeof(Handler)})
+    saved = reinterpret_cast<const ucontext_t*>(saved[REG_RDX])->uc_mcontext.gregs;
+  return programs::has_just_taken_effect(saved[REG_RIP], saved[REG_R10], saved[REG_RAX]);
 }
 
 // True if the handler must not run now. It takes no stack from one that does.
@@ -60,16 +82,21 @@ uint64_t undo_reset(int signal, Handler guard) {
   if (SignalSet& mask = context.uc_sigmask.__val[0]; is_left_open(signal, mask)) {
     change_mask(SIG_BLOCK, signal_bit(signal));
     mask |= signal_bit(signal);
-    const bool has_info = (undo_reset(signal, guard) & SA_SIGINFO) != 0 && info->si_signo == signal;
-    has_info ? put_back(*info) : void(raw(SYS_tkill, raw(SYS_gettid), signal));
+    undo_reset(signal, guard);
+    is_filled_in(signal, *info) ? put_back(*info) : void(raw(SYS_tkill, raw(SYS_gettid), signal));
     return true;
   }
   Seat* seat = touches_own_code(context.uc_mcontext.gregs[REG_RIP], 1) && !may_have_own_filter() ? own_seat()
                                                                                                  : nullptr;
   if (seat == nullptr) return false;
-  if (put_off_timer(*seat, signal)) {
-    undo_reset(signal, guard);
-    return true;
+  if (has_just_taken_effect(context) && is_filled_in(signal, *info) && programs::is_from_timer(*info)) {
+    // The timer may fire again before this guard returns, and must then find the thread where it is now.
+    const SignalSet handlers_mask = block(signal_bit(signal));
+    if (put_off_timer(*info)) {
+      undo_reset(signal, guard);
+      return true;
+    }
+    change_mask(SIG_SETMASK, handlers_mask);
   }
   if ((signal_bit(signal) & kForProcessorTime) == 0) ++seat->handlers_run;
   return false;
@@ -102,9 +129,6 @@ keyspan_guards:
   .cfi_endproc
   .popsection
 )");
-extern "C" [[gnu::visibility("hidden")]] void keyspan_guards();
-
-Handler guard_at(size_t index) { return reinterpret_cast<Handler>(&keyspan_guards) + index * kGuardSize; }
 
 Handler with_guard(int signal, Handler handler) {
   const bool is_function =
@@ -120,28 +144,44 @@ Handler with_guard(int signal, Handler handler) {
 }
 
 Handler without_guard(Handler handler) {
-  for (size_t index = 0; index < kGuards && guarded[index] != 0; ++index) {
-    if (handler == guard_at(index)) return guarded[index];
-  }
-  return handler;
+  return is_guard(handler) ? guarded[(handler - guard_at(0)) / kGuardSize].load() : handler;
+}
+
+// For a guard whose flags libc has chosen. An action that takes its place meanwhile is put back.
+void add_info(int signal, Handler guard) {
+  SignalAction action = SignalAction::of(signal), replaced;
+  if (action.handler != guard || (action.flags & SA_SIGINFO) != 0) return;
+  with_added_info |= signal_bit(signal);
+  action.flags |= SA_SIGINFO;
+  if (raw(SYS_rt_sigaction, signal, &action, &replaced, sizeof(SignalSet)) == 0 && replaced.handler != guard)
+    raw(SYS_rt_sigaction, signal, &replaced, nullptr, sizeof(SignalSet));
 }
 
 Handler set_with(Next<Setter>& setter, int signal, Handler handler) {
-  return without_guard(setter.get()(signal, with_guard(signal, handler)));
+  const Handler given = with_guard(signal, handler), old = setter.get()(signal, given);
+  if (given != handler) add_info(signal, given);
+  return without_guard(old);
 }
 
 int set_with(Next<ActionSetter>& setter, int signal, const struct sigaction* action, struct sigaction* old) {
+  const SignalSet had_added_info = with_added_info;
   struct sigaction copy{};
   if (action != nullptr) {
     copy = *action;
-    copy.sa_handler =
-        reinterpret_cast<sighandler_t>(with_guard(signal, reinterpret_cast<Handler>(copy.sa_handler)));
+    const Handler handler = reinterpret_cast<Handler>(copy.sa_handler), given = with_guard(signal, handler);
+    copy.sa_handler = reinterpret_cast<sighandler_t>(given);
+    if (given != handler) {
+      (copy.sa_flags & SA_SIGINFO) == 0 ? with_added_info |= signal_bit(signal) : with_added_info &= ~signal_bit(signal);
+      copy.sa_flags |= SA_SIGINFO;
+    }
   }
   const int result = setter.get()(signal, action != nullptr ? &copy : nullptr, old);
-  if (result == 0 && old != nullptr)
-    old->sa_handler =
-        reinterpret_cast<sighandler_t>(without_guard(reinterpret_cast<Handler>(old->sa_handler)));
-  return result;
+  if (result != 0 || old == nullptr) return result;
+  const auto found = reinterpret_cast<Handler>(old->sa_handler);
+  const bool was_reset = old->sa_handler == SIG_DFL && (old->sa_flags & SA_RESETHAND) != 0;
+  if ((is_guard(found) || was_reset) && (had_added_info & signal_bit(signal)) != 0) old->sa_flags &= ~SA_SIGINFO;
+  old->sa_handler = reinterpret_cast<sighandler_t>(without_guard(found));
+  return 0;
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <sys/time.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "shim/runtime/bad_pointers.h"
@@ -10,7 +11,7 @@
 namespace keyspan::shim {
 namespace {
 
-using programs::FiredTimer;
+constexpr int32_t kAlarm = -1;  // in place of an id from timer_create
 
 constexpr int64_t kMicrosecond = 1000, kMillisecond = 1000 * kMicrosecond, kSecond = 1000 * kMillisecond;
 
@@ -32,40 +33,25 @@ std::optional<int64_t> time_left(long call, int32_t id) {
 }
 
 std::optional<int64_t> time_left(int32_t id) {
-  return id == FiredTimer::kAlarm ? time_left<itimerval>(SYS_getitimer, ITIMER_REAL)
+  return id == kAlarm ? time_left<itimerval>(SYS_getitimer, ITIMER_REAL)
                                   : time_left<itimerspec>(SYS_timer_gettime, id);
-}
-
-// A timer that repeats would lose its phase.
-bool can_put_off(const FiredTimer& timer) {
-  return timer.signal != 0 && !may_have_own_filter() && time_left(timer.id) == 0;
-}
-
-void set_again(Seat& seat) {
-  const FiredTimer timer = std::exchange(seat.slot->fired, {});
-  const itimerval alarm{.it_value = {0, timer.respite / kMicrosecond}};
-  const itimerspec other{.it_value = {0, timer.respite}};
-  seat.late_timer_earliest = now() + timer.respite - 2 * kMicrosecond;  // an alarm is rounded, twice
-  timer.id == FiredTimer::kAlarm ? raw(SYS_setitimer, ITIMER_REAL, &alarm, nullptr)
-                                 : raw(SYS_timer_settime, timer.id, 0, &other, nullptr);
-  seat.late_timer = timer.id;
-  seat.late_timer_due = now() + timer.respite;
 }
 
 }  // namespace
 
-bool put_off_timer(Seat& seat, int signal) {
-  if (seat.slot->fired.signal != signal || !can_put_off(seat.slot->fired)) return false;
-  set_again(seat);
+bool put_off_timer(const siginfo_t& info) {
+  Seat* seat = programs::is_from_timer(info) && !may_have_own_filter() ? own_seat() : nullptr;
+  const int32_t id = info.si_code == SI_TIMER ? info.si_timerid : kAlarm;
+  if (seat == nullptr || time_left(id) != 0) return false;  // one that repeats would lose its phase
+  // On Linux the call might have returned at once, and left the program all the time until the signal.
+  const int64_t respite = std::clamp(seat->slot->head_start, kMillisecond, 50 * kMillisecond);
+  const itimerval alarm{.it_value = {0, respite / kMicrosecond}};
+  const itimerspec other{.it_value = {0, respite}};
+  seat->late_timer_earliest = now() + respite - 2 * kMicrosecond;  // an alarm is rounded, twice
+  id == kAlarm ? raw(SYS_setitimer, ITIMER_REAL, &alarm, nullptr) : raw(SYS_timer_settime, id, 0, &other, nullptr);
+  seat->late_timer = id;
+  seat->late_timer_due = now() + respite;
   return true;
-}
-
-void put_off_pending_timer() {
-  Seat* seat = own_seat();
-  if (seat == nullptr || !can_put_off(seat->slot->fired)) return;
-  const SignalSet wanted = signal_bit(seat->slot->fired.signal);
-  const timespec at_once{};
-  if (!failed(marked(SYS_rt_sigtimedwait, &wanted, nullptr, &at_once, sizeof(wanted)))) set_again(*seat);
 }
 
 std::optional<bool> await_late_timer(Seat& seat) {

@@ -4,8 +4,9 @@
 // effect, the result is lost. On Linux that gap is an instant, but here it is a round trip, or a whole
 // failover.
 //
-// A timer may always be late. So a one-shot timer's signal is then taken back, and the timer is set again for
-// a moment later. The call returns, and the program can cancel the timer as usual.
+// A timer may always be late. So a one-shot timer whose signal meets a thread just as it leaves such a call
+// is set again for a moment later. The call returns, and the program can cancel the timer as usual. The
+// handler's guard or the tracer sees to that, as the signal is delivered, so it does not matter when it came.
 
 #include <optional>
 
@@ -13,11 +14,9 @@
 
 namespace keyspan::shim {
 
-// For a signal that has interrupted the shim. True if it will come again, and must not be handled now.
-bool put_off_timer(Seat& seat, int signal);
-
-// The same for one that is pending, after a call that returned with all signals blocked.
-void put_off_pending_timer();
+// For a signal that the thread has taken, and now blocks. True if it will come again, and must not be handled
+// now.
+bool put_off_timer(const siginfo_t& info);
 
 // Before a call, or a series of them could put a timer off for ever. Sleeps until the timer that was put off
 // has fired, if it is still set. Empty if not, and otherwise whether a handler has run.

@@ -47,13 +47,13 @@ bool stays_ignored(int signal, const SignalAction& action) {
   return action.ignores(signal) && !((signal == SIGINT || signal == SIGQUIT) && action.flags == kRestorer);
 }
 
+}  // namespace
+
 SignalSet block(SignalSet signals) {
   SignalSet before = 0;
   raw(SYS_rt_sigprocmask, SIG_BLOCK, &signals, &before, sizeof(signals));
   return before;
 }
-
-}  // namespace
 
 SignalAction SignalAction::of(int signal) {
   SignalAction action;

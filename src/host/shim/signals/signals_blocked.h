@@ -23,6 +23,9 @@ SignalSet with_default_action(SignalSet signals);
 
 inline void change_mask(int how, SignalSet set) { raw(SYS_rt_sigprocmask, how, &set, nullptr, sizeof(set)); }
 
+// Returns the mask that the thread had.
+SignalSet block(SignalSet signals);
+
 // Makes a signal that was taken pending again, for this thread.
 void put_back(const siginfo_t& info);
 
