@@ -31,7 +31,7 @@ A handled signal that another process sends has no time that the node could know
 
 ## A call that has taken effect
 An alarm could still fire between a claim, a send or a post and its answer. A model tester showed that this can last as long as a failover, or another node's fault (`waiting-claim-outlasts-alarm`).
-A timer may always be late. So the agent's answer now names a timer whose signal is pending, and the shim takes that signal back and sets the timer again. It gets the time that the call had run before the signal, from 1 to 50 ms.
+A timer may always be late. So the shim drops that signal and sets the timer again. It gets the time that the call had run before the signal, from 1 to 50 ms.
 The call returns, and `alarm(0)` cancels the timer as usual. The thread's next call first waits for a timer that is still set, or a loop of calls would put it off for ever.
 
 A dynamic program's handlers now all have a guard, which catches the signal, and proofs look through that guard. The tracer catches it for a static program.
@@ -43,8 +43,28 @@ A dynamic program's handlers now all have a guard, which catches the signal, and
 | Stop the timer during the call | Another signal's handler that jumps would leave it stopped. |
 | Block the signal during the call | It would go to another thread. |
 
+## An alarm after the answer
+At first the agent looked for a pending timer as it answered, and the shim took back a signal of that number. A model tester's twelve programs, with alarms of 0.2 to 3 ms, still lost 2 to 3% of their messages (`alarm-after-answer-loses-message`).
+Those alarms fired after the look, while the thread waited for a core. A reviewer also read that a `tgkill` after the look could be taken for the timer's signal.
+
+The agent no longer looks. A signal is judged as it is delivered, by its own `siginfo` and the thread's registers, which show that it has run nothing since its call took effect. So no note can go stale, and no queue is scanned.
+The kernel fills in a `siginfo` only for `SA_SIGINFO`. So every guard has that flag, and `sigaction` hides it. For a call that the tracer has a part in, the tracer takes the signal and hands it to the shim in a visit.
+
+| Messages lost on three busy cores | Before | After |
+|---|---|---|
+| The tester's programs, of 12,000 | 219 | 3 |
+| Dynamic, a second thread receives, of 3,600 | 512 | 1 |
+| Static, one thread, of 3,600 | 347 | 4 |
+| Static, a second thread receives, of 3,600 | 1,028 | 0 |
+
+One such program on the plain kernel lost 12 of 12,000 at the same time, with alarms of 0.2 to 0.6 ms. What is left of that gap is the shim's way back to the program, which has no system call.
+
+**Test.** `test_a_timer_that_fires_after_the_answer_is_put_off_and_no_other_signal` holds the thread in another signal's handler until the timer has fired.
+
+**Cost.** `signal` makes two more system calls. A static program's repeating timer costs a visit when it meets a returning call. A raw `rt_sigaction` shows the added flag.
+
 ## What is left
 - Another process's signal cannot be late, since its `kill` has returned. A fatal one cannot be caught. Linux has the same gap, but only for an instant.
-- A model tester's twelve programs, with alarms of 0.2 to 3 ms, still lost 308 and 380 messages of 12,000, where 0.6.0 lost 962 and Linux 1. Probably those alarms fire after the agent has looked, and before the thread runs. The guard could judge the signal itself, which is untried.
-- A timer that repeats would lose its phase, so it is not put off. Nor is one that is aimed at a thread.
-- Nor is any in a dynamic program that has its own seccomp filter, or has set the handler by a raw system call.
+- A timer that repeats would lose its phase, so it is not put off.
+- Nor is any in a program that has its own seccomp filter, or in a dynamic one that has set the handler by a raw system call.
+- Nor is one that fires as a message of over 16 KB arrives in [memory that no other process can write](jump-loses-large-message.md).
