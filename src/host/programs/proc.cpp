@@ -118,7 +118,7 @@ DueSignals due_signals(pid_t tid) {
           .stopping = by_default & kStops,
           .tracer = tracer,
           .catchable = signals("\nSigCgt:") & ~signals("\nSigBlk:"),
-.caught = signals("\nSigCgt:")};
+          .caught = signals("\nSigCgt:")};
 }
 
 pid_t living_thread(pid_t pid) {

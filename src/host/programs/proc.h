@@ -41,7 +41,7 @@ struct DueSignals {
   uint64_t stopping = 0;
   pid_t tracer = 0;        // if it has one, ignored ones wake it too
   uint64_t catchable = 0;  // those that would run a handler if they were due
-  uint64_t caught = 0;  // the same, in any thread that does not block them
+  uint64_t caught = 0;     // the same, in any thread that does not block them
 };
 DueSignals due_signals(pid_t tid);
 

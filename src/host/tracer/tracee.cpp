@@ -487,9 +487,9 @@ bool Tracee::pass_signal_back(int signal, Tracee& first) const {
   // The kernel never aims these at one thread by itself.
   constexpr std::array kForProcess{SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGALRM, SIGTERM, SIGWINCH};
   const bool is_in_call = first.saved_ && (is_system_v(first.call_.number) || first.saved_->is_for_timer);
-  const uint64_t unwanted = first.sleep_                                      ? first.sleep_->signal_mask
+  const uint64_t unwanted = first.sleep_ ? first.sleep_->signal_mask
                             : is_in_call ? first.saved_->signal_mask
-                                                                              : ~uint64_t{0};
+                                         : ~uint64_t{0};
   const bool first_wants_it = this != &first && (unwanted >> (signal - 1) & 1) == 0;
   if (!first_wants_it || saved_ || took_signal_ || std::ranges::count(kForProcess, signal) == 0) return false;
   const siginfo_t info = info_of(thread_);
@@ -542,9 +542,11 @@ bool Tracee::put_off_timer(int signal) {
   const user_regs_struct now = registers();
   const auto result = static_cast<int64_t>(now.rax);
   const bool has_just_taken_effect =
-      space_->is_in_shim(now.rip) ? space_->is_resident() && programs::has_just_taken_effect(now.rip, now.r10, result)
-                                  : now.rip == after_effect_ && now.orig_rax == kNoCall && result >= 0;
-  if (!has_just_taken_effect || warden::is_ignored(thread_, signal) || warden::has_own_filter(thread_)) return false;
+      space_->is_in_shim(now.rip)
+          ? space_->is_resident() && programs::has_just_taken_effect(now.rip, now.r10, result)
+          : now.rip == after_effect_ && now.orig_rax == kNoCall && result >= 0;
+  if (!has_just_taken_effect || warden::is_ignored(thread_, signal) || warden::has_own_filter(thread_))
+    return false;
   if (stack_ == 0) stack_ = space_->take_stack();
   if (stack_ != 0) visit(Visit::Moment::Timer, 0);
   return stack_ != 0;

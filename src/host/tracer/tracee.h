@@ -154,7 +154,7 @@ class Tracee {
   bool took_signal_ = false;                  // in its last call
   uint64_t after_message_call_ = 0;           // where its last msgsnd or msgrcv returned, if that succeeded
   uint64_t after_effect_ = 0;  // where the last visit returned, if its semop, msgsnd or msgrcv took effect
-  Time cancel_at_ = kNever;                   // while a cancellation is put off
+  Time cancel_at_ = kNever;    // while a cancellation is put off
 };
 
 }  // namespace keyspan::tracer

@@ -171,7 +171,8 @@ int set_with(Next<ActionSetter>& setter, int signal, const struct sigaction* act
     const Handler handler = reinterpret_cast<Handler>(copy.sa_handler), given = with_guard(signal, handler);
     copy.sa_handler = reinterpret_cast<sighandler_t>(given);
     if (given != handler) {
-      (copy.sa_flags & SA_SIGINFO) == 0 ? with_added_info |= signal_bit(signal) : with_added_info &= ~signal_bit(signal);
+      (copy.sa_flags & SA_SIGINFO) == 0 ? with_added_info |= signal_bit(signal)
+                                        : with_added_info &= ~signal_bit(signal);
       copy.sa_flags |= SA_SIGINFO;
     }
   }
@@ -179,7 +180,8 @@ int set_with(Next<ActionSetter>& setter, int signal, const struct sigaction* act
   if (result != 0 || old == nullptr) return result;
   const auto found = reinterpret_cast<Handler>(old->sa_handler);
   const bool was_reset = old->sa_handler == SIG_DFL && (old->sa_flags & SA_RESETHAND) != 0;
-  if ((is_guard(found) || was_reset) && (had_added_info & signal_bit(signal)) != 0) old->sa_flags &= ~SA_SIGINFO;
+  if ((is_guard(found) || was_reset) && (had_added_info & signal_bit(signal)) != 0)
+    old->sa_flags &= ~SA_SIGINFO;
   old->sa_handler = reinterpret_cast<sighandler_t>(without_guard(found));
   return 0;
 }

@@ -34,7 +34,7 @@ std::optional<int64_t> time_left(long call, int32_t id) {
 
 std::optional<int64_t> time_left(int32_t id) {
   return id == kAlarm ? time_left<itimerval>(SYS_getitimer, ITIMER_REAL)
-                                  : time_left<itimerspec>(SYS_timer_gettime, id);
+                      : time_left<itimerspec>(SYS_timer_gettime, id);
 }
 
 }  // namespace
@@ -48,7 +48,8 @@ bool put_off_timer(const siginfo_t& info) {
   const itimerval alarm{.it_value = {0, respite / kMicrosecond}};
   const itimerspec other{.it_value = {0, respite}};
   seat->late_timer_earliest = now() + respite - 2 * kMicrosecond;  // an alarm is rounded, twice
-  id == kAlarm ? raw(SYS_setitimer, ITIMER_REAL, &alarm, nullptr) : raw(SYS_timer_settime, id, 0, &other, nullptr);
+  id == kAlarm ? raw(SYS_setitimer, ITIMER_REAL, &alarm, nullptr)
+               : raw(SYS_timer_settime, id, 0, &other, nullptr);
   seat->late_timer = id;
   seat->late_timer_due = now() + respite;
   return true;
