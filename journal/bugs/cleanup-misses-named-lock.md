@@ -6,12 +6,16 @@
 
 **Cause.** Only a node that has opened a name has its link in `/dev/shm`.
 
-**Fix.** Only a message, so this stays a known issue. A node's first `sem_open` says which file to remove if the value is 0, nobody else has it open, and its maker's node has left.
+**Fix.** A home keeps each semaphore's name, and so does a snapshot. Before `opendir`, `fdopendir` or `glob` lists `/dev/shm`, the shim asks every shard for the user's semaphores, and makes the missing links. Root gets all, and gives each link to its owner.
+The segment's page could not hold the name, since a dead holder may have taken that page with it.
 
-**Test.** Two in `clients.named_semaphores`. The one that lists `/dev/shm` is expected to fail.
+A node's first `sem_open` also says which file to remove if the value is 0, nobody else has it open, and its maker's node has left.
 
-**Cost.** One more call for a node's first open of a semaphore at 0.
+**Tests.** Four in `clients.named_semaphores`, from `test_a_clean_up_by_pattern_frees_a_semaphore_that_a_dead_machine_left_held` on.
 
-**What a fix needs.** The cluster keeps only a hash of each name. It would have to keep the names, and make or remove a link on every node before `sem_open` or `sem_unlink` returns.
+**Cost.** Two `stat` calls for each folder that a program opens. A listing of `/dev/shm` takes a round of all object shards for each 256 names, and a call for each name, so it waits through a fault as `ipcs` does.
+Like a link from `sem_open`, such a link outlasts a `sem_unlink` on another node.
 
-**Verdict.** A fix is possible, and was not attempted. Each home could keep the name beside the first value, and a listing of `/dev/shm` could first ask every shard and make the missing links. The segment's page cannot hold the name, since a dead holder may have taken that page with it.
+**Rejected.** Adding the names in `readdir` leaves no links behind, but `ls -l` and `du` would then fail on them.
+
+**What is left** is `cleanup-misses-named-lock`. A static program's listing would need a stop in the tracer at every `getdents64`, which was not built. A program's own seccomp filter might kill it for the shim's calls.

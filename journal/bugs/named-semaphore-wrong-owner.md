@@ -13,4 +13,4 @@
 ## A semaphore that was left half made
 A snapshot did not keep the first value. If one caught a segment empty, the next creator after a restore filled in its own, under the old owner. And an opener without `O_CREAT` never filled it in, so after a maker's death the name gave both ENOENT and EEXIST.
 
-A snapshot now has a FirstValue record, and every opener fills the segment. `test_a_semaphore_whose_page_a_snapshot_caught_empty_has_its_makers_value` shows both. A snapshot of 0.6.0 has no such record, and behaves as it did.
+A snapshot now has a NamedSemaphore record, and every opener fills the segment. `test_a_semaphore_whose_page_a_snapshot_caught_empty_has_its_makers_value` shows both. A snapshot of 0.6.0 has no such record, and behaves as it did.

@@ -22,3 +22,6 @@ The ids run from 2²² to 2²³, so that they still have seven digits and fit a 
 **Cost.** Programs that separate ssh sessions start now have different parents, as on one machine. A job that relied on the old constant parts, so the changelog says so.
 
 **What stayed** was [one-parent-for-mpich-jobs](one-parent-for-mpich-jobs.md). We know of no variable by which MPICH's launcher and its like name a start. Their daemons' pids would part one job's ranks, which is worse than joining two jobs that key spaces can part.
+
+**An unknown launcher** is `ranks-parents-differ`. Its daemons are unrelated processes on two machines, each starting a child with variables that we do not know. So are two ssh sessions, whose children must have two parents.
+No rule can tell them apart without knowing the launcher. The same holds for `one-parent-for-unnamed-starts`: a rank's number shows that there is a launcher, but not which start it belongs to.

@@ -607,9 +607,39 @@ def test_a_semaphore_that_a_dead_machine_left_held_earns_a_message(left_held):
     assert "remove this file under `keyspan run`: /dev/shm/sem.a" in left_held.run(0, [USER, "open:/a:-"]).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: cleanup-misses-named-lock")
-def test_a_listing_has_the_names_of_other_machines(left_held):
-    assert "sem.b" in left_held.run(1, ["ls", "/dev/shm"]).stdout.split()
+def test_a_clean_up_by_pattern_frees_a_semaphore_that_a_dead_machine_left_held(left_held):
+    left_held.run(1, ["sh", "-c", "rm /dev/shm/sem.b*"])
+    assert answers(left_held, 0, "open:/b:cx:0600:1", "try") == ["0", "0"]
+
+
+@pytest.mark.parametrize("lister", ["ls /dev/shm", "cd /dev/shm; echo *", "find /dev/shm -printf '%f '"])
+def test_a_listing_has_the_names_of_other_machines(cluster, name, lister):
+    names = [f"{name}-{number}" for number in range(260 if "ls" in lister else 2)] + [name.ljust(252, "x")]
+    answers(cluster, 0, *(f"open:{each}:cx:0600:1" for each in names), f"unlink:{names[0]}")
+    listed = {f"/{word[4:]}" for word in cluster.run(1, ["sh", "-c", lister]).stdout.split()}
+    answers(cluster, 1, *(f"unlink:{each}" for each in names))
+    assert listed & set(names) == set(names[1:])
+
+
+def test_a_restored_name_is_listed_only_for_its_owner_and_root(tmp_path):
+    as_user = lambda user: ["setpriv", f"--reuid={user}", f"--regid={user}", "--clear-groups"]
+    make = "import ctypes; ctypes.CDLL(None).sem_open(b'/a', 0o100, 0o666, 1)"
+    show = ["find", "/dev/shm", "-type", "l", "-printf", "%f %U"]
+    with LocalCluster(3) as cluster:
+        cluster.run(0, [*as_user(61001), "env", "KEYSPAN_LOCKS=cluster", "/usr/bin/python3", "-c", make], cwd="/")
+        cluster.keyspan("space", "snapshot", "default", tmp_path)
+        cluster.run(0, ["rm", "/dev/shm/sem.a"])
+        cluster.keyspan("space", "restore", tmp_path)
+        listed = [cluster.run(node, [*as_user(user), *show], cwd="/").stdout for node, user in [(1, 61002), (1, 0), (2, 61001)]]
+    assert listed == ["", "sem.a 61001", "sem.a 61001"]
+
+
+@pytest.mark.parametrize("linking", ["-pie", pytest.param("-static", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: cleanup-misses-named-lock"))])
+def test_glob_finds_the_name_of_another_machine(cluster, name, tmp_path, linking):
+    source = "#include <glob.h>\nint main(int argc, char** argv) { glob_t found; return glob(argv[1], 0, 0, &found); }"
+    run_checked(["gcc", linking, "-x", "c", "-", "-o", tmp_path / "glob"], input=source)
+    answers(cluster, 0, f"open:{name}:cx:0600:1")
+    assert cluster.run(1, [tmp_path / "glob", f"/dev/shm/sem.{name[1:]}*"], check=False).returncode == 0
 
 
 def test_a_restored_segment_is_its_makers_unless_that_machine_is_gone(key, name, tmp_path):

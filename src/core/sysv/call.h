@@ -85,10 +85,11 @@ struct Get {
   int32_t key = 0;
   uint64_t size = 0;
   int32_t flags = 0;
-  std::optional<uint32_t> first_value;  // of a named semaphore
+  std::optional<uint32_t> first_value;  // these two are a named semaphore's
+  std::string name;
 
   auto operator<=>(const Get&) const = default;
-  KS_FIELDS(kind, key, size, flags, first_value)
+  KS_FIELDS(kind, key, size, flags, first_value, name)
 };
 
 struct SemOp {

@@ -16,4 +16,19 @@ inline constexpr int kFirstValueShift = 32;
 // A command of shmctl that gives that value, or EINVAL if it came from a snapshot without one.
 inline constexpr int kGetFirstValue = 0x6b75;
 
+// A shmget with that flag may have two more arguments: the semaphore's name, and its length.
+inline constexpr unsigned kLongestSemaphoreName = 251;
+
+// A command of shmctl that writes this. It is only for the owner and root.
+inline constexpr int kGetSemaphoreName = 0x6b76;
+struct SemaphoreName {
+  unsigned owner = 0;
+  char text[kLongestSemaphoreName + 1] = {};
+};
+
+// A command of shmctl that writes the next ids of such segments, from the given one on, and gives their
+// number. It lists those whose names the caller may get.
+inline constexpr int kListSemaphores = 0x6b77;
+inline constexpr unsigned kMostListedSemaphores = 256;
+
 }  // namespace keyspan::sysv

@@ -50,9 +50,10 @@ struct Tally {
   uint64_t message_bytes = 0;
   std::vector<SegmentInfo> segments;  // that have ever been attached
   std::optional<Limits> limits;       // if they are not the cluster's
+  std::vector<int32_t> semaphores;    // see kListSemaphores
 
   KS_FIELDS(shard, birth, version, pending, usage, made, quota, recalled, highest_slot, messages,
-            message_bytes, segments, limits)
+            message_bytes, segments, limits, semaphores)
 };
 
 // The quota server's word on a creation.
@@ -177,8 +178,9 @@ struct Survey {
   bool recalls = false;  // the shard's quota
   KeySpaceId space = kDefaultSpace;
   Hold hold = Hold::None;
+  std::optional<std::pair<uint32_t, int32_t>> lists_semaphores;  // for this user, from this id on
 
-  KS_FIELDS(call, kind, lists_segments, recalls, space, hold)
+  KS_FIELDS(call, kind, lists_segments, recalls, space, hold, lists_semaphores)
 };
 
 struct Inspect {

@@ -14,6 +14,7 @@
 #include <ctime>
 
 #include "abi/slot.h"
+#include "sysv/named_semaphore.h"
 
 namespace keyspan::programs {
 
@@ -80,6 +81,8 @@ class Marshal {
       case SYS_msgget:
         return get(Op::Msgget, 0, argument[1]);
       case SYS_shmget:
+        if ((argument[2] & sysv::kNamedSemaphore) != 0 && !copy_name(argument[3], argument[4]))
+          return -EINVAL;
         return get(Op::Shmget, argument[1], argument[2]);
       case SYS_semctl:
         frame_.number = static_cast<int32_t>(argument[1]);
@@ -109,6 +112,10 @@ class Marshal {
   Output output() const {
     if (frame_.op == Op::Msgrcv) return {buffer(), frame_.size + sizeof(long)};
     if (may_sleep(frame_.op)) return {};
+    if (frame_.op == Op::Shmctl && frame_.flags == sysv::kGetSemaphoreName)
+      return {buffer(), sizeof(sysv::SemaphoreName)};
+    if (frame_.op == Op::Shmctl && frame_.flags == sysv::kListSemaphores)
+      return {buffer(), sysv::kMostListedSemaphores * sizeof(int32_t)};
     return {buffer(), frame_.op == Op::Semctl && frame_.flags == GETALL ? limits_.capacity : kLargestStatus};
   }
 
@@ -157,6 +164,10 @@ class Marshal {
     if ((flags & MSG_EXCEPT) != 0 || (flags & IPC_NOWAIT) == 0) return -EINVAL;
     // Linux makes room for the copy by reading the buffer.
     return memory_.read(message, data_, std::min<uint64_t>(capacity, limits_.msgmax)) ? 0 : -EFAULT;
+  }
+
+  bool copy_name(uintptr_t address, size_t size) {
+    return size == 0 || (size <= sysv::kLongestSemaphoreName && copy_in(address, size));
   }
 
   bool copy_in(uintptr_t address, size_t size) {

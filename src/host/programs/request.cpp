@@ -67,8 +67,13 @@ std::optional<sysv::Request> to_request(const Frame& frame, std::span<const std:
     case Op::Shmget:
       if ((frame.flags & sysv::kNamedSemaphore) == 0)
         return sysv::Get{Kind::Segment, frame.id, frame.size, frame.flags};
-      return sysv::Get{Kind::Segment, frame.id, static_cast<uint32_t>(frame.size), frame.flags,
-                       frame.size >> sysv::kFirstValueShift};
+      if (input.size() > sysv::kLongestSemaphoreName) return std::nullopt;
+      return sysv::Get{Kind::Segment,
+                       frame.id,
+                       static_cast<uint32_t>(frame.size),
+                       frame.flags,
+                       frame.size >> sysv::kFirstValueShift,
+                       std::string(reinterpret_cast<const char*>(input.data()), input.size())};
     case Op::Semctl:
       return control(Kind::Set, frame, input, sizeof(semid_ds));
     case Op::Msgctl:

@@ -13,6 +13,8 @@
 #include "sysv/address.h"
 #include "sysv/keyspaces/space_errands.h"
 #include "sysv/keyspaces/space_sweep.h"
+#include "sysv/named_semaphore.h"
+#include "sysv/objects/permissions.h"
 #include "sysv/quota/quota_server.h"
 #include "sysv/rules.h"
 
@@ -122,6 +124,10 @@ void Caller::send(Invoke invoke) {
       control != nullptr && asks_for_info(*control)) {
     return answer_info(invoke.id, *control, invoke.subject.credentials.space);
   }
+  if (const auto* control = std::get_if<Control>(&invoke.request);
+      control != nullptr && control->kind == Kind::Segment && control->command == kListSemaphores) {
+    return list_semaphores(invoke.id, for_files(invoke.subject.credentials), control->id);
+  }
   if (answer_from_loan(invoke)) return;
   if (std::optional<Invoke> driver = get_coalescer_.join(std::move(invoke))) send_home(std::move(*driver));
 }
@@ -157,6 +163,20 @@ void Caller::answer_info(CallId call, const Control& control, KeySpaceId space) 
   const auto [topic, is_new] = info_calls_.try_emplace({control.kind, control.command == SHM_INFO, space});
   topic->second.emplace_back(call, control);
   if (is_new) survey_for_info(topic->first);
+}
+
+void Caller::list_semaphores(CallId call, const Credentials& who, int32_t first) {
+  const Survey survey{.call = ++last_id_,
+                      .kind = Kind::Segment,
+                      .space = who.space,
+                      .lists_semaphores = std::pair(who.uid, first)};
+  gatherer_.survey(survey, [this, call](const std::vector<Tally>& tallies) {
+    std::vector<int32_t> ids;
+    for (const Tally& tally : tallies) std::ranges::copy(tally.semaphores, std::back_inserter(ids));
+    const auto count = std::min<int64_t>(std::ssize(ids), kMostListedSemaphores);
+    std::ranges::partial_sort(ids, ids.begin() + count);
+    finish(call, {count, copy_bytes(ids.data(), count * sizeof(int32_t)), {}});
+  });
 }
 
 // The homes name the segments, since the pages of a removed one are freed only later.

@@ -241,6 +241,7 @@ class Caller final : public ShardClient {
   void send(Invoke invoke);
   bool answer_from_loan(const Invoke& invoke);
   void answer_info(CallId call, const Control& control, KeySpaceId space);
+  void list_semaphores(CallId call, const Credentials& who, int32_t first);
   void survey_for_info(const InfoTopic& topic);
   void count_resident(const std::vector<SegmentInfo>& segments, std::function<void(uint64_t)> done);
   void send_home(Invoke invoke);

@@ -214,6 +214,10 @@ class ObjectTable {
         if (survey.lists_segments && entry.object.header.space == survey.space &&
             (entry.object.header.mode & kNamedSemaphore) == 0 && entry.object.may_have_pages())
           tally.segments.push_back(entry.object.info());
+        if (const auto& wanted = survey.lists_semaphores;
+            wanted && id >= wanted->second && entry.object.header.space == survey.space &&
+            entry.object.shows_name_to(wanted->first) && tally.semaphores.size() < kMostListedSemaphores)
+          tally.semaphores.push_back(id);
       }
     }
     return tally;

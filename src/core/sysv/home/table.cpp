@@ -348,7 +348,8 @@ class Table final : public Machine {
     const uint64_t id = new_storage_id(lazy);
     const Credentials& creator = call.subject.credentials;
     return Segment({id, size_asked(call), context.step.map_version, creator.uid, creator.space},
-                   call.subject.pid, call.subject.machine, std::get<Get>(call.request).first_value);
+                   call.subject.pid, call.subject.machine, std::get<Get>(call.request).first_value,
+                   std::get<Get>(call.request).name);
   }
 
   void assign_jobs(const StepContext& context) {

@@ -63,6 +63,11 @@ void Segment::run(const Call& call, const StepContext& context) {
     context.reply(call, 0, encode(sharers()));
   } else if (std::get<Control>(call.request).command == kGetFirstValue) {
     context.reply(call, first_value_ ? int64_t{*first_value_} : -EINVAL);
+  } else if (std::get<Control>(call.request).command == kGetSemaphoreName) {
+    if (!shows_name_to(subject.credentials.uid)) return context.reply(call, -EINVAL);
+    SemaphoreName answer{header.uid};
+    name_.copy(answer.text, kLongestSemaphoreName);
+    context.reply(call, 0, copy_bytes(&answer, sizeof(answer)));
   } else if (std::get<Control>(call.request).command == kIsMadeElsewhere) {
     context.reply(call, maker_ != subject.machine ? 1 : 0);
   } else {

@@ -15,8 +15,11 @@ class Segment {
 
   Segment() = default;
   Segment(const SegmentInfo& info, int32_t creator, std::optional<Address> maker,
-          std::optional<uint32_t> first_value = {})
-      : status_{.info = info, .cpid = creator}, maker_(maker), first_value_(first_value) {}
+          std::optional<uint32_t> first_value = {}, std::string name = {})
+      : status_{.info = info, .cpid = creator},
+        maker_(maker),
+        first_value_(first_value),
+        name_(std::move(name)) {}
   explicit Segment(const SegmentStatus& restored) : status_(restored) {}
 
   uint64_t size() const { return status_.info.size; }
@@ -24,7 +27,14 @@ class Segment {
   const std::optional<Address>& maker() const { return maker_; }
   void restore_maker(const Address& maker) { maker_ = maker; }
   std::optional<uint32_t> first_value() const { return first_value_; }
-  void restore_first_value(uint32_t value) { first_value_ = value; }
+  const std::string& name() const { return name_; }
+  void restore_semaphore(uint32_t first_value, const std::string& name) {
+    first_value_ = first_value;
+    name_ = name;
+  }
+  bool shows_name_to(uint32_t user) const {
+    return !name_.empty() && (header.mode & SHM_DEST) == 0 && (user == 0 || user == header.uid);
+  }
   bool has_offers() const { return false; }
   bool commutes(const Call&) const { return true; }
 
@@ -62,7 +72,7 @@ class Segment {
 
   Header header;
 
-  KS_FIELDS(header, status_, maker_, first_value_, mappings_, times_, changed_at_, forked_at_)
+  KS_FIELDS(header, status_, maker_, first_value_, name_, mappings_, times_, changed_at_, forked_at_)
 
  private:
   void add(const Origin& origin, int64_t change);
@@ -70,8 +80,9 @@ class Segment {
   int lock(const Control& control, const Credentials& who);
 
   SegmentStatus status_;
-  std::optional<Address> maker_;               // if its snapshot named no member, the first node to attach it
-  std::optional<uint32_t> first_value_;        // as in Get
+  std::optional<Address> maker_;         // if its snapshot named no member, the first node to attach it
+  std::optional<uint32_t> first_value_;  // these two are as in Get
+  std::string name_;
   absl::btree_map<Origin, int64_t> mappings_;  // all positive
   AttachTimes times_;
   Ticket changed_at_ = 0;

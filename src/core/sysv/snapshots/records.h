@@ -167,15 +167,16 @@ struct LastIds {
   KS_FIELDS(kind, ids)
 };
 
-// The value with which an earlier Segment's named semaphore was made. Its page may still have been empty.
-struct FirstValue {
+// How an earlier Segment's named semaphore was made. Its page may still have been empty.
+struct NamedSemaphore {
   int32_t segment = 0;
-  uint32_t value = 0;
+  uint32_t first_value = 0;
+  std::string name;
 
-  KS_FIELDS(segment, value)
+  KS_FIELDS(segment, first_value, name)
 };
 
 using Record = std::variant<End, Space, Set, Queue, Messages, Segment, Pages, Part, Memo, File, Device,
-                            Policy, Maker, LastPids, LastIds, FirstValue>;
+                            Policy, Maker, LastPids, LastIds, NamedSemaphore>;
 
 }  // namespace keyspan::snapshot

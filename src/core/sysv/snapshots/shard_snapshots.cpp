@@ -323,7 +323,7 @@ std::vector<snapshot::Record> ShardSnapshots::records_of(const Copy& order, Copy
     if (const std::optional<Address>& maker = segment.maker())
       records.emplace_back(snapshot::Maker{segment.header.id, maker->ip, maker->port});
     if (const std::optional<uint32_t> value = segment.first_value())
-      records.emplace_back(snapshot::FirstValue{segment.header.id, *value});
+      records.emplace_back(snapshot::NamedSemaphore{segment.header.id, *value, segment.name()});
   });
   const auto save_last_ids = [&](Kind kind, std::vector<int32_t> ids) {
     if (!ids.empty()) records.emplace_back(snapshot::LastIds{static_cast<uint8_t>(kind), std::move(ids)});
@@ -481,9 +481,10 @@ Done ShardSnapshots::adopt(const Adopt& order, const StepContext& context) {
             return amend_segment(maker.segment,
                                  [&](Segment& segment) { segment.restore_maker({maker.ip, maker.port}); });
           },
-          [&](const snapshot::FirstValue& first) {
-            return amend_segment(first.segment,
-                                 [&](Segment& segment) { segment.restore_first_value(first.value); });
+          [&](const snapshot::NamedSemaphore& named) {
+            return amend_segment(named.segment, [&](Segment& segment) {
+              segment.restore_semaphore(named.first_value, named.name);
+            });
           },
           [&](const snapshot::LastIds& last) {
             restore->second.last_ids[static_cast<Kind>(last.kind)] = last.ids;

@@ -28,48 +28,50 @@ void require_allowed(bool is_allowed, const std::string& what) {
 
 ShardId Vetting::admit(const snapshot::Record& record) {
   const auto shard_of = [&](const Request& request) { return shard_of_id(settings_, target_of(request).id); };
-  return std::visit(
-      Overloaded{
-          [&](const snapshot::Set& set) {
-            const ShardId home = admit_object(Kind::Set, set.identity, set.values.size());
-            require_possible(
-                set.pids.size() == set.values.size() && std::ranges::max(set.values) <= kMaxSemaphoreValue,
-                "impossible semaphores");
-            return home;
-          },
-          [&](const snapshot::Queue& queue) {
-            require_allowed(is_root() || queue.capacity <= limits_.msgmnb,
-                            "a queue that is larger than msgmnb");
-            queued_.try_emplace(queue.identity.id);
-            return admit_object(Kind::Queue, queue.identity, 0);
-          },
-          [&](const snapshot::Messages& batch) { return admit_messages(batch); },
-          [&](const snapshot::Segment& segment) {
-            return admit_object(Kind::Segment, segment.identity, segment.size);
-          },
-          [&](const snapshot::Maker& maker) { return shard_of_id(settings_, maker.segment); },
-          [&](const snapshot::FirstValue& first) { return shard_of_id(settings_, first.segment); },
-          [&](const snapshot::LastIds& last) {
-            require_possible(last.kind <= static_cast<uint8_t>(Kind::Segment) && !last.ids.empty() &&
-                                 last.ids.size() <= Slots::kSeriesCount,
-                             "impossible last ids");
-            return shard_of_id(settings_, last.ids.front());
-          },
-          [&](const snapshot::Memo& memo) { return shard_of(Memo{memo.name}); },
-          [&](const snapshot::File& file) {
-            require_allowed(is_root(), "the cluster's records of files");
-            return shard_of(Sighting{file.inode});
-          },
-          [&](const snapshot::Device&) {
-            require_allowed(is_root(), "the cluster's records of files");
-            return kDeviceNumbersShard;
-          },
-          [](const auto&) {
-            require_possible(false, "a record out of place");
-            return ShardId();
-          },
-      },
-      record);
+  return std::visit(Overloaded{
+                        [&](const snapshot::Set& set) {
+                          const ShardId home = admit_object(Kind::Set, set.identity, set.values.size());
+                          require_possible(set.pids.size() == set.values.size() &&
+                                               std::ranges::max(set.values) <= kMaxSemaphoreValue,
+                                           "impossible semaphores");
+                          return home;
+                        },
+                        [&](const snapshot::Queue& queue) {
+                          require_allowed(is_root() || queue.capacity <= limits_.msgmnb,
+                                          "a queue that is larger than msgmnb");
+                          queued_.try_emplace(queue.identity.id);
+                          return admit_object(Kind::Queue, queue.identity, 0);
+                        },
+                        [&](const snapshot::Messages& batch) { return admit_messages(batch); },
+                        [&](const snapshot::Segment& segment) {
+                          return admit_object(Kind::Segment, segment.identity, segment.size);
+                        },
+                        [&](const snapshot::Maker& maker) { return shard_of_id(settings_, maker.segment); },
+                        [&](const snapshot::NamedSemaphore& named) {
+                          require_possible(named.name.size() <= kLongestSemaphoreName, "an impossible name");
+                          return shard_of_id(settings_, named.segment);
+                        },
+                        [&](const snapshot::LastIds& last) {
+                          require_possible(last.kind <= static_cast<uint8_t>(Kind::Segment) &&
+                                               !last.ids.empty() && last.ids.size() <= Slots::kSeriesCount,
+                                           "impossible last ids");
+                          return shard_of_id(settings_, last.ids.front());
+                        },
+                        [&](const snapshot::Memo& memo) { return shard_of(Memo{memo.name}); },
+                        [&](const snapshot::File& file) {
+                          require_allowed(is_root(), "the cluster's records of files");
+                          return shard_of(Sighting{file.inode});
+                        },
+                        [&](const snapshot::Device&) {
+                          require_allowed(is_root(), "the cluster's records of files");
+                          return kDeviceNumbersShard;
+                        },
+                        [](const auto&) {
+                          require_possible(false, "a record out of place");
+                          return ShardId();
+                        },
+                    },
+                    record);
 }
 
 void Vetting::admit(const snapshot::Pages& pages, uint64_t segment_size) {

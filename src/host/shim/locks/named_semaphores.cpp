@@ -5,6 +5,7 @@
 
 #include "shim/locks/named_semaphores.h"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <sched.h>
 #include <semaphore.h>
@@ -21,6 +22,7 @@
 
 #include "abi/path_hash.h"
 #include "shim/files/sightings.h"
+#include "shim/ipc/calls.h"
 #include "shim/ipc/seat.h"
 #include "shim/loader/loaded_object.h"
 #include "shim/locks/claimed_files.h"
@@ -42,6 +44,7 @@ KS_NEXT(sem_close, int(sem_t*))
 KS_NEXT(sem_unlink, int(const char*))
 KS_NEXT(unlink, int(const char*))
 KS_NEXT(unlinkat, int(int, const char*, int))
+KS_NEXT(fdopendir, DIR*(int))
 KS_NEXT(remove, int(const char*))
 
 constexpr char kSemaphorePrefix[] = "/dev/shm/sem.";
@@ -68,6 +71,11 @@ class LocalFile {
 
   // False if something is there already.
   bool mark() const { return raw(SYS_symlink, "kept by keyspan", path_) == 0; }
+
+  // Nobody else can replace a link in that folder, until it is theirs.
+  void mark_for(uid_t owner) const {
+    if (mark()) raw(SYS_lchown, path_, owner, -1);
+  }
 
   void unmark() const {
     if (type() == S_IFLNK) raw(SYS_unlink, path_);
@@ -259,6 +267,33 @@ bool is_semaphore_folder(int folder, std::string_view path) {
 }  // namespace
 
 bool has_named_semaphore(uintptr_t page) { return open_semaphores.has_one_in(page); }
+
+[[gnu::noinline]] void show_semaphores() {
+  if (may_have_own_filter() || !names_may_span_nodes()) return;
+  int32_t ids[sysv::kMostListedSemaphores] = {};
+  for (long first = 0, count = std::ssize(ids); count == std::ssize(ids);
+       first = ids[std::size(ids) - 1] + 1L) {
+    count = submit({SYS_shmctl, {first, sysv::kListSemaphores, reinterpret_cast<long>(ids)}});
+    for (long i = 0; i < count; ++i) {
+      sysv::SemaphoreName name;
+      if (submit({SYS_shmctl, {ids[i], sysv::kGetSemaphoreName, reinterpret_cast<long>(&name)}}) != 0)
+        continue;
+      if (const LocalFile file(name.text); !file.name().empty()) file.mark_for(name.owner);
+    }
+  }
+}
+
+void review_listing(int folder) {
+  if (may_have_own_filter() || !is_semaphore_folder(folder, "")) return;
+  show_semaphores();
+  // Some kernels list only what was there when the folder was opened or rewound.
+  if (raw(SYS_lseek, folder, 0, SEEK_CUR) == 0) raw(SYS_lseek, folder, 0, SEEK_SET);
+}
+
+KS_REPLACE(DIR*, fdopendir, int folder) {
+  review_listing(folder);
+  return next_fdopendir.get()(folder);
+}
 
 [[gnu::noinline]] std::optional<long> review_removal(const programs::SystemCall& call, bool may_be_musls) {
   const auto& [a, b, c, d, e, f] = call.arguments;

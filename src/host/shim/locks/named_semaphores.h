@@ -39,6 +39,12 @@ constexpr uintptr_t semaphore_path(const programs::SystemCall& call) {
 // Whether an open semaphore of the cluster is in the page that starts at this address.
 bool has_named_semaphore(uintptr_t page);
 
+// Gives this machine a link for each of the user's semaphores, so that a clean-up by pattern finds them.
+void show_semaphores();
+
+// The same, if this folder, which is about to be listed, is theirs.
+void review_listing(int folder);
+
 // For a call whose semaphore_path is in that folder. Empty if it is to go on to the kernel.
 std::optional<long> semaphore_file_call(const programs::SystemCall& call);
 

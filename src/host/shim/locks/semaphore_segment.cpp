@@ -112,7 +112,8 @@ long refuse(Holder holder) { return holder == Holder::Gone ? refuse_lost() : ref
 
 }  // namespace
 
-SemaphoreSegment::SemaphoreSegment(std::string_view name) : hash_(XXH64(name.data(), name.size(), 0) | 1) {}
+SemaphoreSegment::SemaphoreSegment(std::string_view name)
+    : name_(name), hash_(XXH64(name.data(), name.size(), 0) | 1) {}
 
 // Negative, which few programs' keys are.
 key_t SemaphoreSegment::key() const { return static_cast<key_t>(hash_ >> 32 | 1U << 31); }
@@ -120,8 +121,10 @@ key_t SemaphoreSegment::key() const { return static_cast<key_t>(hash_ >> 32 | 1U
 // Tells this segment from another with its key, without a right to read it. It fits a page.
 size_t SemaphoreSegment::size() const { return sizeof(Contents) + (hash_ & 0xffff'ffff) % 4001; }
 
-long SemaphoreSegment::get(size_t size, int flags) const {
-  return submit({SYS_shmget, {key(), static_cast<long>(size), flags | sysv::kNamedSemaphore}});
+long SemaphoreSegment::get(size_t size, int flags, std::string_view name) const {
+  return submit({SYS_shmget,
+                 {key(), static_cast<long>(size), flags | sysv::kNamedSemaphore,
+                  reinterpret_cast<long>(name.data()), std::ssize(name)}});
 }
 
 // Gives EINVAL for another's segment. IPC_STAT would ask every node that has the semaphore open.
@@ -147,7 +150,8 @@ SemaphoreSegment::Opened SemaphoreSegment::open(int flags, mode_t mode, const se
   const uint64_t first_value = std::bit_cast<Words>(initial)[0] << sysv::kFirstValueShift;
   for (;;) {
     // Its creator may use a semaphore whatever the mode.
-    long id = creates ? get(size() | first_value, IPC_CREAT | IPC_EXCL | mode | kOwnerAccess) : -EEXIST;
+    long id =
+        creates ? get(size() | first_value, IPC_CREAT | IPC_EXCL | mode | kOwnerAccess, name_) : -EEXIST;
     const bool made_segment = id >= 0;
     if (id == -EEXIST) {
       id = find(size());

@@ -49,9 +49,10 @@ class SemaphoreSegment {
   key_t key() const;
   size_t size() const;
   size_t claim_size() const { return size() + 4096; }
-  long get(size_t size, int flags) const;
+  long get(size_t size, int flags, std::string_view name = {}) const;
   long find(size_t size) const;
 
+  std::string_view name_;
   uint64_t hash_;  // never 0
 };
 

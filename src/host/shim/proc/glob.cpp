@@ -4,6 +4,7 @@
 #include <glob.h>
 #include <sys/stat.h>
 
+#include "shim/locks/named_semaphores.h"
 #include "shim/proc/absence.h"
 #include "shim/process/process.h"
 #include "shim/runtime/kernel.h"
@@ -21,6 +22,7 @@ bool names_process(const char* pattern) {
 }
 
 int glob_on_any_node(const char* pattern, int flags, OnError* on_error, glob_t* found) {
+  if (pattern != nullptr && std::string_view(pattern).starts_with(kSemaphoreFolder)) show_semaphores();
   if (pattern == nullptr || found == nullptr || (flags & GLOB_ALTDIRFUNC) != 0 || !names_process(pattern))
     return next_glob.get()(pattern, flags, on_error, found);
   found->gl_opendir = [](const char* path) -> void* { return opendir(path); };

@@ -12,6 +12,7 @@
 
 #include "abi/spread_marks.h"
 #include "shim/ipc/exchange.h"
+#include "shim/locks/named_semaphores.h"
 #include "shim/proc/absence.h"
 #include "shim/proc/searches.h"
 #include "shim/process/process.h"
@@ -151,6 +152,7 @@ dirent* next_elsewhere(DIR* folder) {
 KS_REPLACE(DIR*, opendir, const char* path) {
   DIR* folder = on_any_node(AT_FDCWD, path, next_opendir.get(), closedir);
   if (folder != nullptr && names_proc(path)) listing = folder;
+  if (folder != nullptr) review_listing(dirfd(folder));
   return folder;
 }
 
