@@ -873,3 +873,4 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A dead reader in a spread worker took later input](bugs/spread-dead-reader-takes-input.md)
 - [A spread worker got EMFILE below the limit that it had raised](bugs/spread-keeps-file-limit.md)
 - [A spread worker's `splice` took a socket's error for its end](bugs/spread-splice-error-reads-as-end.md)
+- [ftok can give other keys after a restart](bugs/keys-change-after-restart.md)
