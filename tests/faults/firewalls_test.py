@@ -91,6 +91,16 @@ def test_a_node_hears_of_its_expulsion_though_new_connections_are_dropped(scenar
     assert killed == [3] if where == "one_node" else len(killed) < len(run.up) - 1
 
 
+def test_a_node_hears_of_its_expulsion_though_no_map_can_reach_it(scenario):
+    run = scenario(nodes=4, begin=False)
+    await_rest(run.cluster, 4)
+    idler = run.cluster.start(3, ["sh", "-c", "echo; exec sleep 600"], stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    assert idler.stdout.readline()
+    block_tcp(run, f"ip daddr {address(run, 3)}")
+    write_long_runs(run.cluster, 0)
+    assert "the node was expelled" in idler.communicate(timeout=PATIENCE)[1]
+
+
 @pytest.mark.parametrize("nodes", [4, 5])
 def test_calls_go_on_after_a_crash_while_the_leaders_tcp_is_blocked(scenario, nodes):
     run = scenario(nodes=nodes, config="copies = 3\n", begin=False)

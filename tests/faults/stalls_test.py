@@ -93,5 +93,5 @@ def test_wall_clocks_jump(scenario, monkeypatch):
     run.crash(4)
     run.verdict(killed=[4])
     leader_log = (run.cluster.directory / f"node{run.leader()}/log").read_text().splitlines()
-    expulsion = next(line for line in leader_log if "is expelled" in line)
+    expulsion = next(line for line in leader_log if "node4" in line and "is expelled" in line)
     assert abs(int(expulsion[:4]) - time.gmtime().tm_year) in (1, 2, 3)

@@ -253,6 +253,10 @@ void Leader::grant_leases() {
     }
     Answer answer = roster_.answer(Answer::Kind::Plain, renewal.node);
     if (granted) answer.grant = renewal.grant;
+    if (member->incarnation == kNoIncarnation && publisher_.cannot_reach(renewal.node)) {
+      answer.kind = Answer::Kind::Expelled;
+      answer.reason = describe(member->expulsion);
+    }
     context_.post.send(member->address, std::move(answer));
   }
   for (const auto& [lease_relay, grants] : by_lease_relay) send_grants(lease_relay);

@@ -61,7 +61,7 @@ struct Grant {
 
 // From the leader: the reply to a Hello, or a call for one.
 struct Answer {
-  enum class Kind : uint8_t { Plain, Probe, SendMap, Refused, Removed };
+  enum class Kind : uint8_t { Plain, Probe, SendMap, Refused, Removed, Expelled };
 
   Kind kind = Kind::Plain;
   NodeId to = kNoNode;  // none: whoever is at the address

@@ -122,6 +122,13 @@ void LeaseClient::receive(const Address& from, const Answer& answer) {
     case Answer::Kind::Refused:
       if (std::exchange(refusal_, answer.reason) != answer.reason) listener_.on_refused(answer.reason);
       break;
+    case Answer::Kind::Expelled:
+      // Its incarnation is from no later map than its own, so a later one without any has ended it.
+      if (answer.cluster != map().cluster || answer.version <= map().version || running_ == kNoIncarnation)
+        break;
+      expelled_by_ = answer.version;
+      if (!std::exchange(expelled_, true)) listener_.on_expelled(answer.reason);
+      break;
     case Answer::Kind::Plain:
       refusal_.clear();
       break;
@@ -303,6 +310,8 @@ void LeaseClient::say_hello() {
               .witness = witness_,
               .stopping = stopping_,
               .silent_ward = ward_is_silent() ? ward_ : kNoNode};
+  // Asking for the old lease keeps it suspected, as it must be while it cannot follow the map.
+  if (map().version < expelled_by_) hello.renew = std::max(running_, ended_);
   if (map().version == 0) {
     hello.application =
         Application{context_.self.name, context_.self.domain, context_.settings, context_.self.shut_down_as};

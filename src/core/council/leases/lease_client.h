@@ -109,7 +109,8 @@ class LeaseClient {
 
   Incarnation running_ = kNoIncarnation;  // announced, and its programs are not known to be gone
   Incarnation ended_ = kNoIncarnation;
-  bool expelled_ = false;  // running_ is over
+  bool expelled_ = false;       // running_ is over
+  MapVersion expelled_by_ = 0;  // a map that shows so, if only an answer has told of it
   Time deadline_;
   bool retired_ = false;
   bool removed_ = false;

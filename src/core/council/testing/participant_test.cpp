@@ -199,7 +199,9 @@ TEST_P(Council, AMemberThatNoConnectionAtAllReachesIsExpelledOnceItMissesAMap) {
   cluster.crash(5);
   cluster.run(25s);
   EXPECT_EQ(map.find(cluster.agent(4).id)->incarnation, kNoIncarnation);
-  EXPECT_EQ(cluster.expulsions(), 0);  // the others are spared, and it has yet to hear of its own
+  EXPECT_TRUE(map.find(cluster.agent(4).id)->suspected);
+  EXPECT_EQ(cluster.agent(4).expulsions, 1);
+  EXPECT_EQ(cluster.expulsions(), 1);
   cluster.walls.clear();
   EXPECT_TRUE(cluster.settles());
 }
