@@ -874,3 +874,5 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A spread worker got EMFILE below the limit that it had raised](bugs/spread-keeps-file-limit.md)
 - [A spread worker's `splice` took a socket's error for its end](bugs/spread-splice-error-reads-as-end.md)
 - [ftok can give other keys after a restart](bugs/keys-change-after-restart.md)
+- [The test of jumping clocks read the wrong line of a log](bugs/clock-test-read-wrong-line.md)
+- [A node without TCP never heard of its expulsion](bugs/expulsion-goes-unheard.md)
