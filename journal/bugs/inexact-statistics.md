@@ -23,6 +23,6 @@ After stores to 100 pages, it is 198.
 
 [A later trial](skipped-pages-are-charged.md) built that for writes. The count would also need each node to report its touched pages.
 
-Counting only pages that hold data would miss those that were read, which Linux counts. A statistic is not worth a fill that is 20 times slower.
+Counting only pages that hold data would miss those that were read, which Linux counts. So the two cheap ways failed. The exact one is possible, with a fill that is 20 times slower, and has not been built.
 
 The tests of the first two are in `tests/clients/test_listings.py`. `test_known_issues.py` has expected failures for `shm_rss` and the rest of `shm_nattch`.
