@@ -388,6 +388,30 @@ def test_a_snapshot_and_a_restore_give_up_on_a_node_that_is_cut_off(tmp_path):
         site.cluster.drill("heal")
 
 
+@pytest.mark.skipif(not Path("/dev/fuse").exists(), reason="it needs FUSE")
+@pytest.mark.parametrize("end", [signal.SIGTERM, signal.SIGKILL])
+def test_a_killed_command_holds_nothing_while_its_disk_keeps_it_from_ending(tmp_path, end):
+    freeze_and_write = """import socket, struct, sys
+link = socket.socket(socket.AF_UNIX); link.connect(sys.argv[1]); link.send(struct.pack('<II', 4, 6)); assert link.recv(4096)
+open(sys.argv[2], 'wb', 0).write(b'x')"""
+    (tmp_path / "disk").mkdir()
+    (tmp_path / "disk.gate").touch()
+    mount = ["unshare", "--mount", sys.executable, Path(__file__).with_name("fuse_file.py"), tmp_path / "disk", __file__]
+    for site in open_site(1):
+        with subprocess.Popen(mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as disk:
+            try:
+                eventually(lambda: f"{tmp_path}/disk fuse " in Path(f"/proc/{disk.pid}/mounts").read_text())
+                paths = [site.cluster.directory / "node0/run/snapshots.sock", f"/proc/{disk.pid}/root{tmp_path}/disk/log"]
+                command = subprocess.Popen([sys.executable, "-c", freeze_and_write, *paths])
+                eventually((tmp_path / "disk.waiting").exists)
+                command.send_signal(end)
+                subprocess.run(site.words("space", 0, "create", "late"), check=True, timeout=20)
+                assert command.poll() is None
+            finally:
+                disk.kill()
+        assert command.wait(60) == -end
+
+
 def test_removed_ids_do_not_come_back_after_many_creations_or_a_second_restore(tmp_path):
     churn = "for (1 .. 16000) { print $id = msgget(2, 01600) + 0, ' '; msgctl($id, 0, 0) or die }"
     ids = []

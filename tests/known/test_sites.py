@@ -187,3 +187,25 @@ def test_a_job_that_fits_can_rewrite_its_pages_after_restarts(folder):
             eventually(lambda: cluster.run(node, ["true"], check=False).returncode == 0)
             await_rest(cluster, 4)
             assert cluster.run(1, fill).stdout.split()[1] == "ok"
+
+
+class TestLostShards:
+    @pytest.fixture(scope="class")
+    def cluster(self):
+        with LocalCluster(5) as cluster:
+            cluster.run(0, ["perl", "-e", "semget(0, 1, 0600) // die for 1 .. 1024"])
+            await_rest(cluster, 5)
+            cluster.drill("cut", 3, 4)
+            for node in (3, 4):
+                cluster.drill("restart", node)
+            cluster.drill("heal")
+            eventually(lambda: cluster.ask_agent(0, "status")["shards"]["lost"])
+            yield cluster
+
+    def test_the_list_of_spaces_says_that_it_leaves_them_out(self, cluster):
+        assert "lost" in cluster.keyspan("space", "list", "--node", 0, check=False).stderr
+
+    @known("totals-omit-lost-shards")
+    def test_the_totals_are_whole_or_say_that_they_are_not(self, cluster):
+        done = cluster.run(0, ["ipcs", "-us"])
+        assert "1024" in done.stdout or done.stderr

@@ -12,11 +12,13 @@
 #include "os/pidfd.h"
 #include "os/unix_socket.h"
 #include "os/write_bytes.h"
+#include "programs/proc.h"
 #include "warden/warden.h"
 
 namespace keyspan::agent {
 namespace {
 
+constexpr Duration kClientCheck = 500ms;
 constexpr Duration kPidPatience = 10s;  // a silent node is expelled sooner
 
 }  // namespace
@@ -32,7 +34,7 @@ SnapshotServer::SnapshotServer(os::EventLoop& loop, node::Node& node, KeySpaces&
       watch_(loop.watch(socket_.get(), EPOLLIN | EPOLLET, [this](uint32_t) { accept_one(); })) {}
 
 Time SnapshotServer::next_deadline() const {
-  Time next = must_evict() ? Time::min() : kNever;
+  Time next = must_evict() ? Time::min() : clients_.empty() ? kNever : check_clients_at_;
   for (const auto& [id, client] : clients_) {
     for (const auto& copy : client.copies) next = std::min(next, copy->next_deadline());
   }
@@ -40,6 +42,7 @@ Time SnapshotServer::next_deadline() const {
 }
 
 void SnapshotServer::tick() {
+  if (!clients_.empty() && loop_.clock().now() >= check_clients_at_) drop_killed_clients();
   if (must_evict()) {
     is_evicting_ = true;
     node::SpaceCopy::evict(node_, [this, alive = std::weak_ptr(self_)] {
@@ -67,10 +70,18 @@ void SnapshotServer::accept_one() {
   const uint64_t id = ++last_client_;
   Client& client = clients_[id];
   client.who = {peer->ids.uid, peer->ids.gid, peer->groups};
+  client.pid = peer->ids.pid;
   client.turn = std::move(turn);
   client.socket = std::move(socket);
   client.watch =
       loop_.watch(client.socket.get(), EPOLLIN, std::bind_front(&SnapshotServer::on_ready, this, id));
+}
+
+// A hung disk can keep a killed command from closing its socket, and its holds would last as long.
+void SnapshotServer::drop_killed_clients() {
+  check_clients_at_ = loop_.clock().now() + kClientCheck;
+  std::erase_if(clients_,
+                [](const auto& each) { return programs::proc::due_signals(each.second.pid).fatal != 0; });
 }
 
 void SnapshotServer::on_ready(uint64_t id, uint32_t events) {

@@ -44,6 +44,7 @@ class SnapshotServer {
 
   struct Client {
     sysv::Credentials who;
+    pid_t pid = 0;
     Turns::Turn turn;
     os::ForeignFd socket;
     os::EventLoop::Watch watch;
@@ -69,6 +70,7 @@ class SnapshotServer {
   bool must_evict() const { return !is_evicting_ && node_.admission().budget().must_evict_snapshots(); }
 
   void accept_one();
+  void drop_killed_clients();
   void on_ready(uint64_t id, uint32_t events);
   bool receive(uint64_t id, Client& client);
   static bool send(Client& client);
@@ -99,6 +101,7 @@ class SnapshotServer {
   std::map<uint64_t, Client> clients_;
   std::vector<std::pair<Copies, std::shared_ptr<void>>> kept_;
   uint64_t last_client_ = 0;
+  Time check_clients_at_;
   std::map<pid_t, Writer> writers_;
   bool is_evicting_ = false;
 };

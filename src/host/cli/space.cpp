@@ -86,6 +86,8 @@ std::string memory_text(const Json& space) {
 
 void list(const Options& options) {
   const Json spaces = options.ask({{"command", "list-spaces"}}).at("spaces");
+  if (options.ask({{"command", "health"}}).at("shards").at("lost") != 0)
+    fmt::print(stderr, "keyspan: this list leaves out the objects of lost shards; see `keyspan status`\n");
   if (options.json) return fmt::print("{}\n", spaces.dump(2));
   Table table({"SPACE", "OWNER", "SETS", "QUEUES", "SEGMENTS", "SLEEPERS", "MEMORY MB", "ALLOWS"});
   for (const Json& space : spaces) {
