@@ -876,3 +876,5 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [ftok can give other keys after a restart](bugs/keys-change-after-restart.md)
 - [The test of jumping clocks read the wrong line of a log](bugs/clock-test-read-wrong-line.md)
 - [A node without TCP never heard of its expulsion](bugs/expulsion-goes-unheard.md)
+- [A saving shutdown on a hung disk paused every job, even once killed](bugs/hung-save-pauses-cluster.md)
+- [Totals left out lost shards in silence](bugs/space-list-in-loss.md)
