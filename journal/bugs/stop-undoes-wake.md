@@ -16,6 +16,8 @@ This is narrowed, and the rest is open as `stop-undoes-wake`.
 
 **Cost.** Those calls wait for one claim more, and only beside a sleeper that is parked or was seen asleep. It was not timed.
 
+**What the fix broke.** A model tester found `seen-receivers-stall-home`: 900 sends to 900 receivers that `ps` had seen took seconds, since each step looked at every waiting send and every offer. A send is now filed under the offer that it waits for, and looked at only when that one closes.
+
 **Wrong guess.** We had blamed parked waits for zero. They were 5 failures of 11, but no bug: the test's judge takes every sleeper to be known at a quiet moment, and these had never been seen. They go when the test looks at its sleepers.
 
 ## What is left

@@ -150,7 +150,8 @@ def make_cluster(request, tmp_path):
     clusters = []
 
     def make(nodes=5, config=""):
-        if config != ALL_DEFAULTS:  # a short wait, so that accesses both outlast some losses and end in SIGBUS
+        if config != ALL_DEFAULTS and "lost_wait_ms" not in config:
+            # A short wait, so that accesses both outlast some losses and end in SIGBUS.
             config += ("" if "[pages]" in config else "\n[pages]\n") + "lost_wait_ms = 1000\n"
         (tmp_path / "config.toml").write_text(config)
         clusters.append(stack.enter_context(LocalCluster(nodes, ["--config", tmp_path / "config.toml"])))

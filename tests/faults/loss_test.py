@@ -29,6 +29,23 @@ def python(program):
     return [sys.executable, "-c", PRELUDE + program]
 
 
+def lose_busy_page(cluster, restart=True):
+    beat = f"w = attach(0o1000)\nw[{BUSY}] = 1\nprint(flush=True)\nwhile True: w[{BUSY}] += 1"
+
+    def crash_writer():
+        """A crash just after a save loses nothing."""
+        cluster.start(3, python(beat), stdout=subprocess.PIPE).stdout.readline()
+        cluster.drill("crash", 3)
+        wait_for("the expulsion", lambda: is_whole(cluster, range(3)))
+        lost = status_from(cluster, 0)["pages"]["lost"]
+        if restart or not lost:
+            cluster.drill("restart", 3)
+            wait_for("the repair", lambda: status_from(cluster, 3) and is_whole(cluster, range(4)))
+        return lost
+
+    wait_for("a loss", crash_writer)
+
+
 def test_a_lost_page_is_named_and_handed_back(make_cluster, tmp_path):
     cluster = make_cluster(nodes=4)
     cluster.run(0, python(f"w = attach(0o1000); w[{FINISHED}] = w[{READ}] = w[{BUSY}] = 1"))
@@ -122,3 +139,20 @@ for k in {keys}:
     wait_for("a whole cluster", lambda: is_whole(cluster, range(6)))
     values = cluster.run(witness, python(reopen), stdin=subprocess.DEVNULL).stdout.split()
     assert list(map(int, values)) == [0 if set(chains[k]) == set(victims) else k for k in keys]
+
+
+def test_a_sigbus_waits_a_moment_for_the_line_that_explains_it(make_cluster):
+    """A full pipe holds the line up as a busy machine does. Once the process has ended, it could not be told."""
+    cluster = make_cluster(nodes=4)
+    lose_busy_page(cluster)
+    program = f"""
+import fcntl, os, time
+w = attach()
+os.write(2, bytes(fcntl.fcntl(2, fcntl.F_GETPIPE_SZ)))
+began = time.monotonic()
+if os.fork() == 0:
+    w[{BUSY}]
+print(os.WTERMSIG(os.wait()[1]), time.monotonic() - began > 0.4, flush=True)
+"""
+    with cluster.start(0, python(program), stdout=subprocess.PIPE, stderr=subprocess.PIPE) as reader:
+        assert reader.stdout.readline() == f"{signal.SIGBUS.value} True\n"

@@ -370,6 +370,7 @@ void Dispatcher::on_result(sysv::CallId call, sysv::Result result) {
   stats_[thread.subject.credentials.uid][static_cast<size_t>(thread.call->op)].add(clock_.now() -
                                                                                    thread.call->start);
   if (thread.call->maps_ids) result.data = with_own_ids(thread.host_tid, result.data);
+  if (result.value == -EINTR && thread.call->has_lost_page) result.value = -EFAULT;
   if (result.value == -EINTR) return end_interrupted(thread, !result.restarts);
   thread.call->transit = std::move(transit);
   if (thread.call->ioctl) return finish(thread, std::move(result));

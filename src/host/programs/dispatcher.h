@@ -94,6 +94,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   void withdraw(Thread& thread, Disturbance why);
 
   // In dispatcher_outputs.cpp.
+  bool can_store(sysv::CallId id, size_t bytes) override;
   std::shared_ptr<void> begin_transit(sysv::CallId receive, const sysv::Result& result);
   void write_output(Thread& thread, sysv::Result result);
 

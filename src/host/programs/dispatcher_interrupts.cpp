@@ -147,7 +147,8 @@ bool Dispatcher::drop_saving_calls(ProcessId process) {
   for (const Key& key : thread_table_.threads_of(process)) {
     Thread& thread = *thread_table_.find(key);
     if (!thread.call || !thread.call->ioctl || disturbance_of(thread) != Disturbance::Death) continue;
-    any |= std::exchange(thread.call->transit, nullptr) != nullptr ||
+    if (thread.call->is_fetching) caller_.withdraw(thread.call->id);
+    any |= thread.call->is_fetching || std::exchange(thread.call->transit, nullptr) != nullptr ||
            caller_.stop_awaiting_save(thread.call->id);
   }
   return any;

@@ -14,6 +14,27 @@ constexpr size_t kMostOverflows = 4;
 
 }  // namespace
 
+// A claimed message is lost if its pages never come, so they come first. Like a store that has faulted, a
+// call that could claim now is bound to write them.
+bool Dispatcher::can_store(sysv::CallId id, size_t bytes) {
+  if (!into_segments_.contains(id) || !calls_.contains(id)) return true;
+  Thread& thread = *calls_.at(id);
+  Thread::Call& call = *thread.call;
+  if (std::exchange(call.fetched, 0) >= bytes || !can_claim(id)) return true;
+  if (std::exchange(call.is_fetching, true)) return false;
+  const auto done = [this, id, bytes](bool has_pages) {
+    if (!calls_.contains(id)) return;
+    Thread::Call& waiting = *calls_.at(id)->call;
+    waiting.is_fetching = false;
+    waiting.fetched = bytes;
+    waiting.has_lost_page = !has_pages;
+    has_pages ? caller_.retry_offers(id) : caller_.withdraw(id);
+  };
+  copier_.add({thread.payer, OutputCopier::fetch(thread.host_tid, call.ioctl->buffer, bytes),
+               [this, id] { return calls_.contains(id); }, done});
+  return false;
+}
+
 std::shared_ptr<void> Dispatcher::begin_transit(sysv::CallId receive, const sysv::Result& result) {
   const auto entry = into_segments_.extract(receive);
   if (!entry || result.value < 0) return nullptr;
@@ -55,7 +76,7 @@ void Dispatcher::write_output(Thread& thread, sysv::Result result) {
     held->overflows.push_back({ioctl.ticket, std::move(result)});
     finish(*held, kOverflow);
   };
-  copier_.add({thread.payer, ioctl.thread, ioctl.buffer + carried, std::move(rest), begins, std::move(done)});
+  copier_.add({thread.payer, OutputCopier::write(ioctl.thread, ioctl.buffer + carried, std::move(rest)), begins, std::move(done)});
 }
 
 }  // namespace keyspan::programs

@@ -13,14 +13,19 @@ namespace keyspan::programs {
 // Writes to held threads' buffers. A program can stall that for ever, so other threads do it.
 class OutputCopier {
  public:
+  using Transfer = std::function<bool()>;
+
   struct Copy {
     uint32_t user = 0;
-    pid_t host_tid = 0;
-    uintptr_t address = 0;
-    Bytes data;
+    Transfer transfer;
     std::function<bool()> begins;            // when its turn has come; false drops it
-    std::function<void(bool written)> done;  // from poll()
+    std::function<void(bool succeeded)> done;  // from poll()
   };
+
+  static Transfer write(pid_t host_tid, uintptr_t address, Bytes data);
+
+  // Brings a buffer's pages to the node, writable and unchanged. It fails if one is lost, but not for a bad pointer.
+  static Transfer fetch(pid_t host_tid, uintptr_t address, size_t size);
 
   explicit OutputCopier(os::EventLoop& loop) : pool_(loop) {}
 
@@ -29,7 +34,7 @@ class OutputCopier {
   void poll();
 
  private:
-  enum class Outcome : uint8_t { None, Written, Failed };
+  enum class Outcome : uint8_t { None, Succeeded, Failed };
 
   struct Running {
     uint32_t user = 0;

@@ -321,6 +321,10 @@ void Caller::set_parked(CallId call, bool parked) {
   if (found == calls_.end()) return;
   found->second.parked = parked;
   if (!parked) report_parking(call, Update::Verb::Unpark);
+  retry_offers(call);
+}
+
+void Caller::retry_offers(CallId call) {
   if (deferred_.erase(call) != 0) answer_offers(call);
 }
 
@@ -425,7 +429,7 @@ void Caller::answer(CallId call, const Offer& offer) {
   if (frozen_ && !offer.counted) {
     declined_.emplace(pending.kind, pending.object);
     update(call, pending, Update::Verb::Decline, offer);
-  } else if (frozen_ || pending.parked) {
+  } else if (frozen_ || pending.parked || !pending.waiter->can_store(call, pending.message.size())) {
     deferred_.insert(call);
     pending.offers.push_back(offer);
   } else {

@@ -41,6 +41,10 @@ class Waiter {
   // After can_claim: how long ago a thread that is still held in its call was killed.
   virtual std::optional<Duration> dead_for(CallId /*call*/) { return std::nullopt; }
 
+  // Whether a receive could store that many bytes. If it cannot tell yet, the offer waits for
+  // Caller::retry_offers or Caller::withdraw.
+  virtual bool can_store(CallId /*call*/, size_t /*bytes*/) { return true; }
+
   // Withdraws a parked call if its thread has stopped or gone elsewhere.
   virtual void review_parked(CallId /*call*/) {}
 
@@ -110,6 +114,7 @@ class Caller final : public ShardClient {
   // Nobody knows yet whether a parked call's thread will come back to it. The call keeps its place, and its
   // offer waits until it is unparked or withdrawn. Unparking may end it.
   void set_parked(CallId call, bool parked);
+  void retry_offers(CallId call);
 
   void set_machine(const Address& machine) { machine_ = machine; }
 

@@ -330,6 +330,8 @@ void MessageQueue::offer(const Delivery& delivery, const StepContext& context) {
 }
 
 void MessageQueue::close(const Delivery& delivery) {
+  for (auto at = owed_.lower_bound({delivery.number, 0}); at != owed_.end() && at->first.first == delivery.number; at = owed_.erase(at))
+    owed_[{0, at->first.second}] = at->second;
   if (delivery.message != 0) in_doubt_.erase(delivery.type, delivery.number);
   if (delivery.error == 0) offered_ = offered_ - Load::of(messages_.at(delivery.message).text);
 }
@@ -419,27 +421,33 @@ bool MessageQueue::are_rivals(const Call& one, const Call& other) const {
 
 // Whoever learns that the message was sent knows that a sleeper who wanted it has been served, with it or
 // with an older one. So nobody learns it while such an offer can still lapse.
-bool MessageQueue::awaits_seen_receiver(Ticket message, Ticket before) const {
+Ticket MessageQueue::awaited_delivery(Ticket message, Ticket before) const {
   const auto found = messages_.find(message);
-  return found != messages_.end() && std::ranges::any_of(deliveries_, [&](const Delivery& delivery) {
-           if (delivery.number >= before || delivery.message > message) return false;
-           const Sleeper& receiver = sleepers().at(delivery.receiver);
-           return receiver.seen && matches(receive_of(receiver.call), found->second.type);
-         });
+  if (found == messages_.end()) return 0;
+  for (auto at = std::ranges::lower_bound(deliveries_, before, {}, &Delivery::number); at != deliveries_.begin();) {
+    if ((--at)->message > message) continue;
+    const Sleeper& receiver = sleepers().at(at->receiver);
+    if (receiver.seen && matches(receive_of(receiver.call), found->second.type)) return at->number;
+  }
+  return 0;
 }
 
 void MessageQueue::answer(const Call& call, int64_t value, Bytes, const StepContext& context) {
-  if (!is_send(call) || value != 0 || !awaits_seen_receiver(sent_.order)) return context.reply(call, value);
-  owed_[sent_.order] = {call.from, call.id};
+  const Ticket delivery = is_send(call) && value == 0 ? awaited_delivery(sent_.order) : 0;
+  if (delivery == 0) return context.reply(call, value);
+  owed_[{delivery, sent_.order}] = {call.from, call.id};
 }
 
 void MessageQueue::answer_senders(bool is_removed, const StepContext& context) {
-  absl::erase_if(owed_, [&](const auto& owed) {
-    const auto& [message, send] = owed;
-    if (!is_removed && awaits_seen_receiver(message)) return false;
-    context.tell(send.first, send.second, Done{});
-    return true;
-  });
+  while (!owed_.empty() && (is_removed || owed_.begin()->first.first == 0)) {
+    const auto [key, send] = *owed_.begin();
+    owed_.erase(owed_.begin());
+    if (const Ticket delivery = is_removed ? 0 : awaited_delivery(key.second)) {
+      owed_[{delivery, key.second}] = send;
+    } else {
+      context.tell(send.first, send.second, Done{});
+    }
+  }
 }
 
 // ---- Offers ----
@@ -448,7 +456,7 @@ void MessageQueue::answer_senders(bool is_removed, const StepContext& context) {
 bool MessageQueue::stands_apart(const Delivery& delivery) const {
   const std::optional<Ticket> rival = in_doubt_.select(receive_of(sleepers().at(delivery.receiver).call), 0);
   return rival.value_or(delivery.number) >= delivery.number &&
-         !awaits_seen_receiver(delivery.message, delivery.number);
+         awaited_delivery(delivery.message, delivery.number) == 0;
 }
 
 void MessageQueue::on_claim(Ticket ticket, const StepContext& context) {

@@ -124,7 +124,7 @@ class MessageQueue final : public WaitingRoom {
   void on_seen(Sleeper& sleeper) override { sleeper.seen = true; }
   void on_leave(Ticket ticket) override;
   void answer(const Call& call, int64_t value, Bytes data, const StepContext& context) override;
-  bool awaits_seen_receiver(Ticket message, Ticket before = UINT64_MAX) const;
+  Ticket awaited_delivery(Ticket message, Ticket before = UINT64_MAX) const;  // the last, or 0
 
   bool fits(const Load& load) const { return load.messages <= capacity_ && load.bytes <= capacity_; }
 
@@ -167,7 +167,8 @@ class MessageQueue final : public WaitingRoom {
   absl::btree_set<Ticket> senders_;                        // with no offer
   absl::btree_set<std::pair<uint64_t, Ticket>> sender_sizes_;
   absl::btree_set<Ticket> woken_;                            // senders with one
-  absl::btree_map<Ticket, std::pair<Origin, CallId>> owed_;  // sends, by message; see answer_senders
+  // Sends, by the delivery that they wait for, or 0 once it has closed, and by message.
+  std::map<std::pair<Ticket, Ticket>, std::pair<Origin, CallId>> owed_;
   Ticket last_return_ = 0;                                   // no receiver chooses as if it had come earlier
   LastUse sent_;
   LastUse received_;

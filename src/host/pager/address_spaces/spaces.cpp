@@ -160,8 +160,15 @@ void Spaces::complain(AddressSpaceId id, const std::string& text) {
   Entry& entry = entries_.at(id);
   if (entry.complaints == kMaxComplaints) return;
   ++entry.complaints;
+  entry.complained_at = wiring_.now();
   spdlog::warn("process {}: {}", entry.owner.pid, text);
   if (entry.owner.process != 0) entry.told = tell(entry.owner.pidfd, text);
+}
+
+bool Spaces::is_telling(AddressSpaceId id) const {
+  const Entry& entry = entries_.at(id);
+  return entry.told.valid() && entry.told.wait_for(0s) != std::future_status::ready &&
+         wiring_.now() - entry.complained_at <= kTimeToTell;
 }
 
 bool Spaces::announce_kill(AddressSpaceId id, const std::string& why) {
@@ -171,8 +178,7 @@ bool Spaces::announce_kill(AddressSpaceId id, const std::string& why) {
     entry.complaints = 0;
     complain(id, "killed: " + why);
   }
-  return !entry.told.valid() || entry.told.wait_for(0s) == std::future_status::ready ||
-         wiring_.now() - entry.doomed_at > kTimeToTell;
+  return !is_telling(id);
 }
 
 // Nothing but its end frees a process's tables. The largest of the largest user's goes first.

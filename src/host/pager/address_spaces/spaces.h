@@ -63,6 +63,9 @@ class Spaces final : public programs::ProcessObserver {
   // Logs a line, and writes it to the process's standard error. Only the first few of each process.
   void complain(AddressSpaceId id, const std::string& text);
 
+  // While the last line is being written, for a limited time. A process that ended now would never get it.
+  bool is_telling(AddressSpaceId id) const;
+
   // Complains once, even after those few. True when the process may be killed: one that is dying cannot be
   // told.
   bool announce_kill(AddressSpaceId id, const std::string& why);
@@ -124,6 +127,7 @@ class Spaces final : public programs::ProcessObserver {
     bool muted = false;
     bool is_too_large = false;  // its owner was killed for its page tables
     Time doomed_at = kNever;
+    Time complained_at;
     std::future<void> told;    // of its last complaint
     bool rings_again = false;  // for a recount, since its own survey kept the answer from it
     bool surveyed = false;     // since its events were last read

@@ -435,6 +435,8 @@ void NodeMemory::refuse(const Fault& fault, const Site& site, std::string_view w
                      fmt::format("SIGBUS at {:#x}: page {} of shared memory segment {} {}", site.address,
                                  fault.page, segments_.shmid(fault.segment), why));
     site.space->poison(*site.mapping, fault.page);
+    delayed_.emplace(wiring_.now(), fault.cookie);  // its SIGBUS follows that line
+    return finish(fault, {});
   }
   finish(fault, site);
 }
@@ -540,8 +542,14 @@ bool NodeMemory::poll() {
   follow_drops();
   const bool proved = prover_.poll();
   while (!delayed_.empty() && delayed_.begin()->first <= wiring_.now()) {
-    const Site site = locate({.cookie = delayed_.extract(delayed_.begin()).value().second});
-    if (site.space != nullptr) site.space->userfault().wake(site.address, kPageSize);
+    const uint64_t cookie = delayed_.extract(delayed_.begin()).value().second;
+    const Site site = locate({.cookie = cookie});
+    if (site.space == nullptr) continue;
+    if (spaces_.is_telling(site.space->id())) {
+      delayed_.emplace(wiring_.now() + 1ms, cookie);
+    } else {
+      site.space->userfault().wake(site.address, kPageSize);
+    }
   }
   // The page may have left meanwhile, so the thread must fault again.
   const size_t woken = absl::erase_if(held_back_, [&](const auto& entry) {

@@ -28,6 +28,7 @@ struct PoisonArguments {
   int64_t updated;
 };
 constexpr unsigned long kPoison = _IOWR(UFFDIO, 0x08, PoisonArguments);
+constexpr uint64_t kPoisonDontWake = 1;
 
 // A fork or an exit of so much, in bytes of page tables, takes under 100 ms: 1.5 GB of memory.
 constexpr uint64_t kSmallSpace = 3 << 20;
@@ -160,7 +161,7 @@ int Userfault::unprotect(uint64_t address, uint64_t length) {
 }
 
 int Userfault::poison(uint64_t address) {
-  PoisonArguments arguments{.range = {address, kPageSize}};
+  PoisonArguments arguments{.range = {address, kPageSize}, .mode = kPoisonDontWake};
   return control_memory(kPoison, arguments);
 }
 

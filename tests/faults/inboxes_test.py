@@ -1,0 +1,88 @@
+"""A receiver takes no message that it cannot store in its segment."""
+
+import errno
+import subprocess
+
+from loss_test import BUSY, lose_busy_page, python
+from recording import ask, is_whole, members, run_checked, status_from, wait_for
+from weather import inside
+
+QUEUES = "for key in range(100, 140): libc.msgget(key, 0o1600)"
+RECEIVE = """
+inbox = ctypes.c_void_p(ctypes.addressof(attach().contents) + {offset})
+queue = libc.msgget({key}, 0)
+print(flush=True)
+sys.stdin.readline()
+size = libc.msgrcv(queue, inbox, 8192, 0, {flags})
+print(size if size >= 0 else -ctypes.get_errno())
+"""
+NOWAIT = 0o4000
+LOST = BUSY * 8
+
+
+def queue_apart_from(cluster, node):
+    cluster.run(0, python(QUEUES))
+    objects = ask(cluster, 0, "objects")["objects"]
+    return next(found["key"] for found in objects if found["key"] >= 100 and f"node{node}" not in found["chain"])
+
+
+def send(cluster, key):
+    cluster.run(1, python(f"assert libc.msgsnd(libc.msgget({key}, 0), (1).to_bytes(72, 'little'), 64, 0) == 0"))
+
+
+def receive(cluster, key, offset):
+    return int(cluster.run(0, python(RECEIVE.format(offset=offset, key=key, flags=NOWAIT)), input="").stdout)
+
+
+def test_a_receive_into_a_lost_page_leaves_its_message(make_cluster):
+    cluster = make_cluster(nodes=4)
+    key = queue_apart_from(cluster, 3)
+    lose_busy_page(cluster)
+    send(cluster, key)
+    assert [receive(cluster, key, offset) for offset in (LOST + 64, LOST - 32)] == [-errno.EFAULT] * 2
+    assert receive(cluster, key, LOST - 72) == 64  # only the unused part of its buffer is lost
+    assert receive(cluster, key, LOST) == -errno.ENOMSG
+
+
+def test_a_receive_that_waits_for_one_page_holds_up_no_other(make_cluster):
+    cluster = make_cluster(nodes=4, config="[pages]\nlost_wait_ms = 600000")
+    key = queue_apart_from(cluster, 3)
+    lose_busy_page(cluster, restart=False)
+    send(cluster, key)
+    receiver = cluster.start(0, python(RECEIVE.format(offset=LOST - 32, key=key, flags=0)), stdin=subprocess.DEVNULL,
+                             stdout=subprocess.PIPE)
+    receiver.stdout.readline()
+    for value in range(5):
+        cluster.run(1, python(f"attach()[{BUSY - 100}] = {value}"), timeout=60)
+    assert receiver.poll() is None
+
+
+def test_a_bad_pointer_into_a_segment_drops_its_message_as_on_linux(make_cluster):
+    cluster = make_cluster(nodes=3)
+    cluster.run(0, python("attach(0o1000), libc.msgget(100, 0o1600)"))
+    send(cluster, 100)
+    hidden = "w = attach(); libc.mprotect(w, 4096, 0); print(libc.msgrcv(libc.msgget(100, 0), w, 64, 0, 0), ctypes.get_errno())"
+    assert cluster.run(0, python(hidden)).stdout == f"-1 {errno.EFAULT}\n"
+    assert receive(cluster, 100, 0) == -errno.ENOMSG
+
+
+def test_a_receiver_whose_page_cannot_come_leaves_its_message(make_cluster):
+    cluster = make_cluster(nodes=4)
+    key = queue_apart_from(cluster, 3)
+    cluster.run(0, python("import os; libc.shmget(7, 16 << 20, 0o1600); ctypes.memmove(attach(), os.urandom(16 << 20), 16 << 20)"))
+    programs = [python(RECEIVE.format(offset=offset, key=key, flags=0)) for offset in range(0, 16 << 20, 1 << 20)]
+    receivers = [cluster.start(3, program, stdin=subprocess.PIPE, stdout=subprocess.PIPE) for program in programs]
+    for receiver in receivers:
+        receiver.stdout.readline()
+        send(cluster, key)
+    victim = members(ask(cluster, 0, "status"))[3]
+    chain = f"type filter hook input priority 0; ip daddr {victim['address'].partition(':')[0]} meta l4proto tcp drop;"
+    run_checked([*inside(cluster, "nft"), f"table ip wall {{ chain in {{ {chain} }}; }}"])
+    for receiver in receivers:
+        receiver.stdin.close()
+    wait_for("the expulsion", lambda: members(ask(cluster, 0, "status"))[3]["incarnation"] != victim["incarnation"])
+    run_checked([*inside(cluster, "nft"), "delete table ip wall"])
+    wait_for("the receivers' ends", lambda: all(receiver.poll() is not None for receiver in receivers))
+    wait_for("the pages' return", lambda: is_whole(cluster, range(4)) and not status_from(cluster, 0)["pages"]["lost"])
+    unserved = [receiver for receiver in receivers if not receiver.stdout.read()]
+    assert unserved and [receive(cluster, key, 0) for _ in unserved] == [64] * len(unserved)
