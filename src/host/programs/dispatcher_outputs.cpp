@@ -76,7 +76,8 @@ void Dispatcher::write_output(Thread& thread, sysv::Result result) {
     held->overflows.push_back({ioctl.ticket, std::move(result)});
     finish(*held, kOverflow);
   };
-  copier_.add({thread.payer, OutputCopier::write(ioctl.thread, ioctl.buffer + carried, std::move(rest)), begins, std::move(done)});
+  copier_.add({thread.payer, OutputCopier::write(ioctl.thread, ioctl.buffer + carried, std::move(rest)),
+               begins, std::move(done)});
 }
 
 }  // namespace keyspan::programs

@@ -21,7 +21,8 @@ bool is_writable(pid_t host_tid, uintptr_t start, uintptr_t end) {
 
 // A transfer pins each page while it waits for the next, and a pin holds up other programs' releases. So each
 // page has its own. Stops at the first that fails.
-bool for_each_page(uintptr_t address, size_t size, absl::FunctionRef<bool(const iovec&, size_t offset)> transfer) {
+bool for_each_page(uintptr_t address, size_t size,
+                   absl::FunctionRef<bool(const iovec&, size_t offset)> transfer) {
   for (size_t offset = 0, length = 0; offset < size; offset += length) {
     length = std::min(size - offset, kPageSize - (address + offset) % kPageSize);
     if (!transfer({reinterpret_cast<void*>(address + offset), length}, offset)) return false;
@@ -61,7 +62,8 @@ bool OutputCopier::start(Copy& copy) {
   if (running_of_[copy.user] == kMostPerUser) return false;
   if (!copy.begins()) return true;
   const auto outcome = std::make_shared<std::atomic<Outcome>>();
-  const bool runs = pool_.run([transfer = copy.transfer, outcome] { *outcome = transfer() ? Outcome::Succeeded : Outcome::Failed; });
+  const bool runs = pool_.run(
+      [transfer = copy.transfer, outcome] { *outcome = transfer() ? Outcome::Succeeded : Outcome::Failed; });
   if (!runs) return false;
   ++running_of_[copy.user];
   running_.push_back({copy.user, outcome, std::move(copy.done)});

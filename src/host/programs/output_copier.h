@@ -18,13 +18,14 @@ class OutputCopier {
   struct Copy {
     uint32_t user = 0;
     Transfer transfer;
-    std::function<bool()> begins;            // when its turn has come; false drops it
+    std::function<bool()> begins;              // when its turn has come; false drops it
     std::function<void(bool succeeded)> done;  // from poll()
   };
 
   static Transfer write(pid_t host_tid, uintptr_t address, Bytes data);
 
-  // Brings a buffer's pages to the node, writable and unchanged. It fails if one is lost, but not for a bad pointer.
+  // Brings a buffer's pages to the node, writable and unchanged. It fails if one is lost, but not for a bad
+  // pointer.
   static Transfer fetch(pid_t host_tid, uintptr_t address, size_t size);
 
   explicit OutputCopier(os::EventLoop& loop) : pool_(loop) {}

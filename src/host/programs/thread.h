@@ -27,14 +27,14 @@ struct Thread {
     Time parked_at;
     std::optional<Duration> processor_time;  // of the thread, at the first look since then
     std::shared_ptr<void> transit;           // while it lasts, its message counts among sysv::Transits
-    size_t fetched = 0;  // bytes of its buffer, for the offer that waits
+    size_t fetched = 0;                      // bytes of its buffer, for the offer that waits
     bool is_fetching = false;
     bool has_lost_page = false;  // in that buffer
-    Time kept_until;                         // even if it is killed
-    bool handled = false;                    // as in Frame
-    bool inert = true;                       // nobody else could tell if it were dropped
-    bool maps_ids = false;                   // its result is a status, for another user namespace
-    bool woken = false;                      // the ioctl has had its one interrupt
+    Time kept_until;             // even if it is killed
+    bool handled = false;        // as in Frame
+    bool inert = true;           // nobody else could tell if it were dropped
+    bool maps_ids = false;       // its result is a status, for another user namespace
+    bool woken = false;          // the ioctl has had its one interrupt
     Time woken_at;
     bool excused = false;                        // the node's own freeze may have sent that
     bool is_chosen = false;                      // by the kernel, to run a handler

@@ -330,7 +330,8 @@ void MessageQueue::offer(const Delivery& delivery, const StepContext& context) {
 }
 
 void MessageQueue::close(const Delivery& delivery) {
-  for (auto at = owed_.lower_bound({delivery.number, 0}); at != owed_.end() && at->first.first == delivery.number; at = owed_.erase(at))
+  for (auto at = owed_.lower_bound({delivery.number, 0});
+       at != owed_.end() && at->first.first == delivery.number; at = owed_.erase(at))
     owed_[{0, at->first.second}] = at->second;
   if (delivery.message != 0) in_doubt_.erase(delivery.type, delivery.number);
   if (delivery.error == 0) offered_ = offered_ - Load::of(messages_.at(delivery.message).text);
@@ -424,7 +425,8 @@ bool MessageQueue::are_rivals(const Call& one, const Call& other) const {
 Ticket MessageQueue::awaited_delivery(Ticket message, Ticket before) const {
   const auto found = messages_.find(message);
   if (found == messages_.end()) return 0;
-  for (auto at = std::ranges::lower_bound(deliveries_, before, {}, &Delivery::number); at != deliveries_.begin();) {
+  for (auto at = std::ranges::lower_bound(deliveries_, before, {}, &Delivery::number);
+       at != deliveries_.begin();) {
     if ((--at)->message > message) continue;
     const Sleeper& receiver = sleepers().at(at->receiver);
     if (receiver.seen && matches(receive_of(receiver.call), found->second.type)) return at->number;

@@ -166,10 +166,10 @@ class MessageQueue final : public WaitingRoom {
   absl::btree_set<std::pair<int64_t, Ticket>> reaches_;    // those under 0, by the highest type they may take
   absl::btree_set<Ticket> senders_;                        // with no offer
   absl::btree_set<std::pair<uint64_t, Ticket>> sender_sizes_;
-  absl::btree_set<Ticket> woken_;                            // senders with one
+  absl::btree_set<Ticket> woken_;  // senders with one
   // Sends, by the delivery that they wait for, or 0 once it has closed, and by message.
   std::map<std::pair<Ticket, Ticket>, std::pair<Origin, CallId>> owed_;
-  Ticket last_return_ = 0;                                   // no receiver chooses as if it had come earlier
+  Ticket last_return_ = 0;  // no receiver chooses as if it had come earlier
   LastUse sent_;
   LastUse received_;
   std::map<SnapshotId, QueueCopy<Message>> copies_;

@@ -435,10 +435,9 @@ void NodeMemory::refuse(const Fault& fault, const Site& site, std::string_view w
                      fmt::format("SIGBUS at {:#x}: page {} of shared memory segment {} {}", site.address,
                                  fault.page, segments_.shmid(fault.segment), why));
     site.space->poison(*site.mapping, fault.page);
-    delayed_.emplace(wiring_.now(), fault.cookie);  // its SIGBUS follows that line
-    return finish(fault, {});
   }
-  finish(fault, site);
+  delayed_.emplace(wiring_.now(), fault.cookie);  // so that a SIGBUS follows its line
+  finish(fault, {});
 }
 
 void NodeMemory::fill(SegmentId segment, pages::PageIndex first, const Bytes& data) {
