@@ -465,7 +465,17 @@ void MessageQueue::on_claim(Ticket ticket, const StepContext& context) {
   if (woken_.contains(ticket)) return send_again(ticket, context);
   const auto own = std::ranges::find(deliveries_, ticket, &Delivery::receiver);
   const int64_t type = own->type;
-  if (stands_apart(*own)) commit(own, context);
+  const bool holds_other_types = sleeper(ticket).seen && line_of(receive_of(sleeper(ticket).call)) == 0;
+  if (!stands_apart(*own)) return;
+  commit(own, context);
+  for (size_t at = 0; holds_other_types && at < deliveries_.size();) {
+    const auto next = deliveries_.begin() + static_cast<ptrdiff_t>(at);
+    if (sleeper(next->receiver).stage == Stage::Claimed && stands_apart(*next)) {
+      commit(next, context);
+    } else {
+      ++at;
+    }
+  }
   // Later claims of its type may have waited only for this one.
   while (const std::optional<Ticket> oldest = type == 0 ? std::nullopt : in_doubt_.select({.type = type})) {
     const auto next = std::ranges::lower_bound(deliveries_, *oldest, {}, &Delivery::number);

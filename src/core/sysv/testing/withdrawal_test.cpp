@@ -104,6 +104,16 @@ TEST_F(Withdrawal, ASecondMessagesReceiverWaitsForAParkedOneThatWantedItToo) {
   expect_no_contradiction(first, second);
 }
 
+TEST_F(Withdrawal, ThatReceiverWaitsForNoOtherTypesOffer) {
+  parked(c.call(3, Receive{queue, 3, 9, 0}));
+  Thread& first = parked(c.call(1, Receive{queue, -2, 9, 0}));
+  const Thread& second = c.call(2, Receive{queue, 2, 9, 0});
+  for (const int64_t type : {3, 1, 2}) c.call(0, Send{queue, type, Bytes("a"), 0});
+  c.node(1).caller.set_parked(first.call, false);
+  c.settle();
+  EXPECT_EQ(second.value(), 1);
+}
+
 // tests/known expects this to fail.
 TEST_F(Withdrawal, DISABLED_APostServesAParkedSleeperOnOneSemaphoreWithThoseOnAnother) {
   const int32_t pair = make(c, Kind::Set, 2);
