@@ -3,6 +3,7 @@
 import os
 import select
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -14,6 +15,7 @@ WAITER = r"""#include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/shm.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 int main(int argc, char** argv) {
   union { sem_t semaphore; pthread_mutex_t mutex; volatile int word; }* lock = shmat(shmget(atoi(argv[1]), 4096, IPC_CREAT | 0600), 0, 0);
@@ -23,6 +25,7 @@ int main(int argc, char** argv) {
   if (*argv[3] == 'h') return is_mutex ? pthread_mutex_init(&lock->mutex, &shared) || pthread_mutex_lock(&lock->mutex) : sem_init(&lock->semaphore, 1, 0);
   if (*argv[3] == 'w') return is_mutex ? pthread_mutex_lock(&lock->mutex) : sem_wait(&lock->semaphore), pause();
   while (*argv[3] == 'f' && (lock->word = 1, usleep(30000), __sync_bool_compare_and_swap(&lock->word, 1, 0))) usleep(30000);
+  while (*argv[3] == 'c' && syscall(SYS_futex, lock, 1, 1) != 1) usleep(1000);  // a wake, for a lock that a rival has taken since
   const int asleep = lock->word;
   if (*argv[3] == 'p') lock->word = 1;  // a post, or an unlock and a newcomer's lock, whose wake went elsewhere
   while (lock->word != asleep) usleep(1000);
@@ -119,6 +122,23 @@ def test_a_sleeper_that_no_wake_chose_takes_no_right_to_write(cluster, tmp_path,
             assert saved_after("look") == saved_after("pass")
         finally:
             waiter.terminate()
+
+
+@pytest.mark.parametrize("idle_seconds", [0, 1])
+def test_a_sleeper_that_a_wake_chose_in_vain_takes_no_right_to_write(cluster, tmp_path, idle_seconds):
+    program = [build(tmp_path, WAITER), 1, "mutex"]
+
+    def saved_once_asleep():
+        eventually(lambda: "futex" in Path(f"/proc/{program_of(waiter)}/wchan").read_text())
+        cluster.run(0, [*program, "look"])
+        return cluster.ask_agent(1, "activity")["counters"]["pages_saved"]
+
+    cluster.run(0, [*program, "hold"])
+    waiter = cluster.start(1, [*program, "wait"])
+    before = saved_once_asleep()
+    time.sleep(idle_seconds)  # a shard runs nothing for a node that it has not answered lately
+    cluster.run(0, [*program, "choose"])
+    assert saved_once_asleep() == before
 
 
 def test_a_static_sleeper_gets_a_lock_that_is_only_briefly_free_with_no_wake(cluster, tmp_path):

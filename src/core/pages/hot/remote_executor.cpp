@@ -24,10 +24,12 @@ RemoteExecutor::RemoteExecutor(const Settings& settings, const CacheOptions& opt
       pins_(pins),
       stats_(stats) {}
 
-// A shard declines an execution unless it has answered the node lately.
+// A shard declines an execution unless it has answered the node lately. A store that may be in vain is worth
+// a second try, for which the refusal is such an answer.
 bool RemoteExecutor::may_visit_unpinned(const Fault& fault) const {
-  if (!options_.pin || !fault.may_exec_remotely || !(fault.may_be_in_vain || sections_.should_visit(fault)))
-    return false;
+  if (!options_.pin || !fault.may_exec_remotely) return false;
+  if (fault.may_be_in_vain) return true;
+  if (!sections_.should_visit(fault)) return false;
   const auto heard = heard_.find(home_of(fault));
   return heard != heard_.end() && clock_.now() - heard->second.at < kLongestExecution * 3 / 4;
 }
@@ -162,6 +164,9 @@ void RemoteExecutor::on_result(const RemoteExecResult& result) {
   if (result.registers) {
     heard_[home_of(fault)] = {result.moment, clock_.now()};
     pace_of(fault).on_result(result, clock_.now());
+  } else if (fault.may_be_in_vain && result.moment.time != Time()) {
+    heard_[home_of(fault)] = {result.moment, clock_.now()};
+    fault.may_be_in_vain = false;  // it only came too late, and is not one of its sleeper's few stores
   }
   walks_.on_answer(fault.thread, clock_.now());
   if (result.waiting_since || result.awaited) walks_.forget(fault.thread);

@@ -37,7 +37,8 @@ std::optional<NodeId> RemoteThreads::run(RemoteThread remote_thread, std::span<c
   Step& step = context.step;
   if (is_late(remote_thread, step)) {
     KS_PROBE("pages: a remote execution comes too late");
-    step.notify(remote_thread.origin, encode_notice(RemoteExecResult{remote_thread.exec.token}));
+    step.notify(remote_thread.origin,
+                encode_notice(RemoteExecResult{.token = remote_thread.exec.token, .moment = step.moment}));
     return std::nullopt;
   }
   absl::erase_if(turns_,

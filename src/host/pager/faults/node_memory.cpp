@@ -21,6 +21,7 @@ namespace {
 constexpr unsigned kLoadsToRead = 16;
 constexpr uint64_t kShortestMapperJob = 128;  // pages
 constexpr Duration kBetweenRivals = 1ms;
+constexpr Duration kBetweenReadings = 1ms;
 constexpr Duration kTurn = 200us;  // see turns_
 
 // An access that crosses into a second page needs both at once, with no attempt at a remote execution in
@@ -86,7 +87,7 @@ void NodeMemory::on_trap(Space& space, const Mapping& mapping, Trap trap) {
   if (fault.access == Access::Write) {
     unlocks_.on_write_fault(trap.thread, trap.address);
     fault.returns = count_returns(space, fault);
-    fault.may_be_in_vain = futexes_.take_woken(fault.segment, fault.page * kPageSize + fault.offset);
+    fault.may_be_in_vain = futexes_.is_near_woken(fault.segment, fault.page * kPageSize + fault.offset);
   }
   thread.lock = lock_to_free(fault, trap.address);
   thread.last_access = fault.access;
@@ -194,6 +195,7 @@ void NodeMemory::finish(const Fault& fault, const Site& site) {
 }
 
 void NodeMemory::finish_write(const Fault& fault, const Site& site) {
+  futexes_.count_store(fault);
   if (broken_stores_.has(fault)) broken_stores_.on_mapped(fault, own_thread(*site.space, fault.thread));
   if (const auto thread = threads_.find(fault.thread);
       thread != threads_.end() && thread->second.lock && thread->second.recent[0] == fault.cookie)
@@ -405,6 +407,8 @@ void NodeMemory::start_remote_exec(Fault fault) {
   if (thread != 0 && execs_.begin(fault, {spaces_.owner(site.space->id()).host_pid, thread}, *site.space,
                                   *site.mapping, site.address, segments_.file(fault.segment).id()))
     return;
+  if (thread != 0 && fault.may_be_in_vain && execs_.code().was_hindered())
+    return hold_back({fault, fault.access, wiring_.now() + kBetweenReadings});
   fault.may_exec_remotely = false;
   wiring_.cache->fault(fault);
 }

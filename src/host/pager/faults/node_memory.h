@@ -63,6 +63,7 @@ class NodeMemory final : public pages::Memory {
   void end_remote_exec(const pages::Fault& fault, const std::optional<x86::Registers>& registers) override {
     if (wiring_.waits != nullptr) report_wait(fault.thread, fault.access == pages::Access::Write);
     if (registers) broken_stores_.remove(fault);
+    futexes_.count_store(fault);
     execs_.finish(fault, registers);
   }
   pages::Busy secure(const pages::Leaving& leaving) override;

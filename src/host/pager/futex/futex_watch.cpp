@@ -65,6 +65,7 @@ void FutexWatch::on_readable(pages::SegmentId segment, pages::PageIndex page) {
   const SegmentFile& file = segments_.file(segment);
   for (auto& [wake, done] : std::exchange(watched.wakes, {})) {
     if (const std::optional<int64_t> woken = file.wake_futex(wake.offset, wake.count, wake.bits)) {
+      note_woken({segment, wake.offset}, *woken);
       done(*woken);
     } else {
       watched.wakes.emplace_back(wake, std::move(done));
@@ -80,12 +81,18 @@ void FutexWatch::on_readable(pages::SegmentId segment, pages::PageIndex page) {
       return false;
     }
     if (awaits_wake({segment, page}, entry.second)) return false;
-    if (const int64_t threads = file.wake_futex(offset).value_or(0); threads > 0)
-      woken_[{segment, offset}] = {threads * kStoresToSleepAgain, wiring_.now()};
+    note_woken({segment, offset}, file.wake_futex(offset).value_or(0));
     return true;
   });
   if (woken > 0) watched.patience = {};
   if (watched.words.empty() && watched.wakes.empty()) pages_.erase(found);
+}
+
+// Even a sleeper that a wake chose can lose, since other nodes wake theirs when they see the word change.
+void FutexWatch::note_woken(const Place& place, int64_t threads) {
+  if (threads <= 0) return;
+  Woken& woken = woken_[place];
+  woken = {std::max(woken.stores, threads * kStoresToSleepAgain), wiring_.now()};
 }
 
 bool FutexWatch::awaits_wake(const PageKey& key, Sleepers& sleepers) {
@@ -133,10 +140,9 @@ FutexWatch::Woken* FutexWatch::find_woken(const Place& place) {
   return nullptr;
 }
 
-bool FutexWatch::take_woken(pages::SegmentId segment, uint64_t offset) {
-  Woken* woken = find_woken({segment, offset});
-  if (woken != nullptr) --woken->stores;
-  return woken != nullptr;
+void FutexWatch::count_store(const pages::Fault& fault) {
+  if (!fault.may_be_in_vain) return;
+  if (Woken* woken = find_woken({fault.segment, fault.page * kPageSize + fault.offset})) --woken->stores;
 }
 
 void FutexWatch::wake(const Wake& wake, std::function<void(int64_t)> done) {

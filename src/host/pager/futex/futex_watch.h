@@ -47,11 +47,11 @@ class FutexWatch {
   std::optional<HeldLock> lock_at(pages::SegmentId segment, uint64_t offset) const;
 
   // Whether a store here may be that of a sleeper which the watch has woken, to its lock. The second counts
-  // the store, and each sleeper has a few.
+  // such a store once it is made, and each sleeper has a few.
   bool is_near_woken(pages::SegmentId segment, uint64_t offset) {
     return find_woken({segment, offset}) != nullptr;
   }
-  bool take_woken(pages::SegmentId segment, uint64_t offset);
+  void count_store(const pages::Fault& fault);
 
   // For a profile. It passes over spaces for which the probe has no answer.
   void visit_sleepers(programs::SleeperVisitor visit);
@@ -113,6 +113,7 @@ class FutexWatch {
   void examine(AddressSpaceId id);
   void examine(AddressSpaceId id, pid_t thread);
   void note_sleeper(const Place& place, uint32_t expected, bool is_traced);
+  void note_woken(const Place& place, int64_t threads);
   bool awaits_wake(const PageKey& key, Sleepers& sleepers);
   Woken* find_woken(const Place& place);
   uint32_t word_at(const Place& place) const;

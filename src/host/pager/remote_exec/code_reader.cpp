@@ -27,8 +27,11 @@ bool is_writable(ProcessMappings& mappings, uint64_t address) {
 
 bool CodeReader::maps_page(AddressSpaceId space, HostThread host, uint64_t address, const FileId& file,
                            pages::PageIndex page) {
-  return tgkill(host.process, host.thread, 0) == 0 &&
-         files_of(space, host).mappings.shows(address, file, page).value_or(false);
+  const std::optional<bool> shows = tgkill(host.process, host.thread, 0) == 0
+                                        ? files_of(space, host).mappings.shows(address, file, page)
+                                        : false;
+  was_hindered_ = !shows;
+  return shows.value_or(false);
 }
 
 // Unlike process_vm_readv, a read of this file never waits for a userfaultfd. But a page may have to come
@@ -41,7 +44,9 @@ std::string CodeReader::read_memory(Space& space, Files& files, x86::ahead::Span
         0, pread(memory->get(), bytes.data(), bytes.size(), static_cast<off_t>(span.start))));
     return bytes;
   };
-  return space.userfault().bounded()(read).value_or("");
+  std::optional<std::string> bytes = space.userfault().bounded()(read);
+  was_hindered_ |= !bytes;
+  return std::move(bytes).value_or("");
 }
 
 // Narrows `span` to what is known to be executable: the page at `rip`, and others of the same mapping.
@@ -78,9 +83,12 @@ std::optional<CodeReader::Reading> CodeReader::read(Space& space, HostThread hos
                                                     uint64_t address) {
   Files& files = files_of(space.id(), host);
   const std::optional<SleepingThread> thread = files.registers.read_fully(address);
+  was_hindered_ = !thread;
   if (!thread || thread->in_call != 0 || (thread->users != 1 && thread->is_addressee != 0))
     return std::nullopt;
-  const KernelMapping page = files.mappings.at(address).value_or(KernelMapping{});
+  const std::optional<KernelMapping> found = files.mappings.at(address);
+  was_hindered_ = !found;
+  const KernelMapping page = found.value_or(KernelMapping{});
   if (page.readable == 0 || page.protection_key != 0 || may_be_in_sequence(space, files, *thread))
     return std::nullopt;
   const uint64_t rip = thread->rip;

@@ -43,6 +43,9 @@ class CodeReader {
   bool maps_page(AddressSpaceId space, HostThread host, uint64_t address, const FileId& file,
                  pages::PageIndex page);
 
+  // Whether the last read() or maps_page() could not look just then, so that another try may succeed.
+  bool was_hindered() const { return was_hindered_; }
+
   // Whether a thread that sleeps at a load is about to store to the page at `address`, as in `a[i] += x`.
   bool stores_soon(Space& space, HostThread host, uint64_t address);
 
@@ -67,13 +70,14 @@ class CodeReader {
     std::shared_ptr<const x86::Translation> translation;
   };
 
-  static std::string read_memory(Space& space, Files& files, x86::ahead::Span span);
-  static bool may_be_in_sequence(Space& space, Files& files, const SleepingThread& thread);
-  static std::string read_code(Space& space, Files& files, x86::ahead::Span& span, uint64_t rip);
+  std::string read_memory(Space& space, Files& files, x86::ahead::Span span);
+  bool may_be_in_sequence(Space& space, Files& files, const SleepingThread& thread);
+  std::string read_code(Space& space, Files& files, x86::ahead::Span& span, uint64_t rip);
   Files& files_of(AddressSpaceId space, HostThread host);
 
   absl::flat_hash_map<std::pair<AddressSpaceId, pid_t>, Files> threads_;
   absl::flat_hash_map<std::pair<uint64_t, bool>, Known> known_;  // by rip, and whether it may store
+  bool was_hindered_ = false;
 };
 
 }  // namespace keyspan::pager

@@ -98,7 +98,7 @@ void RemoteExecs::on_stop(pid_t host_thread, bool held) {
   }
   // The fault may have named a thread that never made it, or one that has since run a set-user-ID program.
   if (!code_.maps_page(exec.space, exec.host, exec.page_address, exec.file, exec.fault.page))
-    return let_go(exec.fault.thread, true);
+    return let_go(exec.fault.thread, !exec.fault.may_be_in_vain || !code_.was_hindered());
   std::optional<pages::RemoteExecution> execution = pack(exec);
   if (!execution) return let_go(exec.fault.thread, true);
   exec.sent = wiring_.now();
