@@ -880,3 +880,4 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [Totals left out lost shards in silence](bugs/space-list-in-loss.md)
 - [A receiver took messages that it could not store](bugs/inbox-page-loses-messages.md)
 - [A process died of SIGBUS before it was told why](bugs/sigbus-outruns-its-line.md)
+- [A sleeper that was offered a turn lost the lock, and took the page](bugs/chosen-loser-takes-right.md)
