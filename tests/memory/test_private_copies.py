@@ -126,7 +126,9 @@ def test_a_copy_in_a_pid_namespace_of_its_own_hides_no_write(cluster):
 
 
 def test_spinning_readers_and_writers_take_turns(cluster):
-    script = """$id = shmget(0, 4096, 0600); ($out, $in) = map shmat($id, undef, $_), 0, 010000; $side = fork ? 0 : 1; alarm 60;
+    """Each side writes one segment and reads the other, since a writer with both kinds of attachment hides no page."""
+    script = """@ids = map shmget(0, 4096, 0600), 0, 1; $side = fork ? 0 : 1; alarm 60;
+        ($out, $in) = (shmat($ids[$side], undef, 0), shmat($ids[1 - $side], undef, 010000));
         for (grep $_ % 2 == $side, 0..199) { memread($in, $seen, 0, 1) until $seen eq chr; memwrite($out, chr $_ + 1, 0, 1) } wait"""
     cluster.run(0, ["perl", "-MIPC::SysV=shmat,memread,memwrite", "-e", script])
 
