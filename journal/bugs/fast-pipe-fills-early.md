@@ -1,9 +1,11 @@
-# With `--fast-pipes`, a pipe fills early
+# With `--fast-pipes`, a pipe filled early
 
-**Found by** a model tester. Ten writes of 5,000 bytes hung a master that waits before it reads. 0.6.0 passes. This bug is open.
+**Found by** a model tester. Ten writes of 5,000 bytes hung a master that waits before it reads. 0.6.0 passes.
 
 **Cause.** Late output goes on in pages, so each write takes two of the pipe's 16 slots. Linux would pack two such writes into three.
 
-**Fix.** None was built. The runner does not see where a write ended, and joining pages could split one that must stay whole. Showing the worker's end before its output is written would let the script's next command overtake it.
+**Fix.** If output is left when the worker ends, the stand-in doubles the pipe's size. The runner does not see where a write ended, so it cannot pack them.
 
-**Test.** `test_output_that_fits_a_pipe_fits_a_fast_one` in `spread.pipes` is expected to fail.
+**Test.** `test_output_that_fits_a_pipe_fits_a_fast_one` in `spread.pipes`.
+
+**Cost.** The new size shows. A pipe that is as large as its user may make it can still fill early.

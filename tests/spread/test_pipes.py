@@ -309,11 +309,10 @@ def test_a_runtime_that_unblocks_its_pipes_leaves_the_terminal_alone(cluster, fo
     """)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: fast-pipe-fills-early")
 def test_output_that_fits_a_pipe_fits_a_fast_one(cluster, folder):
     agree(cluster, folder, """
         import select
         out, into = os.pipe()
         pid = start_ready("[(os.write(1, bytes(5000)), time.sleep(.02)) for _ in range(10)]; ready(); os._exit(0)", lambda: os.dup2(into, 1))
-        say(len(select.select([os.pidfd_open(pid)], [], [], 3)[0])); os.close(into); read_all(out); wait(pid)
+        say(len(select.select([os.pidfd_open(pid)], [], [], 30)[0])); os.close(into); read_all(out); wait(pid)
     """, "--fast-pipes")

@@ -152,6 +152,13 @@ std::optional<int> RealPipes::source_for_splice(uint32_t stream) const {
   return pipe.put_back.empty() && !has_unwritten() ? std::optional(pipe.file.get()) : std::nullopt;
 }
 
+void RealPipes::make_room() const {
+  for (const auto& [stream, pipe] : pipes_) {
+    const long size = pipe.late.empty() ? 0 : marked(SYS_fcntl, pipe.file.get(), F_GETPIPE_SZ);
+    if (size > 0) marked(SYS_fcntl, pipe.file.get(), F_SETPIPE_SZ, 2 * size);
+  }
+}
+
 bool RealPipes::has_unwritten() const {
   return std::ranges::any_of(pipes_, [](const auto& entry) { return !entry.second.late.empty(); });
 }

@@ -280,6 +280,7 @@ void StandIn::on_message(Message& message) {
   if (const auto* stop = std::get_if<Stopped>(&message))
     stop_due_ = stop->continues == continues_ ? stop->signal : 0;
   if (const auto* end = std::get_if<Ended>(&message)) {
+    if (!status_) pipes_.make_room();
     status_ = status_.value_or(end->status);
     is_urged_ |= WIFSIGNALED(*status_);
     is_over_ = end->is_last;
