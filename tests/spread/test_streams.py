@@ -382,6 +382,14 @@ def test_record_locks_have_ranges_and_belong_to_one_process(cluster, folder):
     """)
 
 
+def test_a_workers_record_lock_outlasts_its_childs_close(cluster, folder):
+    agree(cluster, folder, """
+        os.dup2(os.open("log", os.O_WRONLY | os.O_CREAT), 9)
+        pid = start_ready("libc.lockf(9, 1, 0); os.system('echo >&9; echo >>/dev/fd/9'); ready(); pause()")
+        say(libc.lockf(9, 2, 0)); os.kill(pid, SIGKILL); wait(pid)
+    """)
+
+
 def test_a_groups_signal_names_its_sender(cluster, folder):
     agree(cluster, folder, """
         os.setpgrp(); pthread_sigmask(SIG_BLOCK, [SIGUSR1, SIGCONT])
