@@ -28,8 +28,8 @@ class RealPipes {
 
   bool has_unwritten() const;
 
-  // Late output goes page by page, and so can take twice the room that the worker's writes would have. Call this
-  // as the worker ends, since its master may wait before it reads.
+  // Late output goes page by page, and so can take twice the room that the worker's writes would have. Call
+  // this as the worker ends, since its master may wait before it reads.
   void make_room() const;
 
   // Its descriptor, unless a splice from that could overtake bytes that are kept here.
