@@ -11,10 +11,11 @@
 **Cost.** A round trip for each such call.
 
 **What failed.** We first had the stand-in repeat the very call. A model tester showed that the new group's own signals then went by way of the stand-in. So `timeout -s KILL` killed every descendant, a stopped worker's child could not wake it, and the sender's pid was lost. `a_workers_new_group_signals_only_itself_and_names_the_sender` guards that.
+The witness's group is in the old session, so its orphaning hung up a stopped worker that had called `setsid`. The stand-in now drops those two signals.
 
 **What is left.** The stand-in stays in these cases. None was tried.
 
 - A child remains in the old group. One process cannot stand in for two groups, so that needs a second stand-in.
 - The worker calls `setsid` with a terminal, which would stop a stand-in in the background.
 - It joins a child's group.
-- It has no forwarded file. Its calls are not held, since a handler could then give them EINTR.
+- It has no forwarded file but fast pipes. Its calls are not held, since a handler could then give them EINTR.

@@ -17,6 +17,7 @@ The same watchdog still took its master for dead, since the worker's real parent
 
 **Cost.** One `stat` when such a file shows no parent.
 
+A model tester showed that a shell then sought back too far in the longer `stat`, so `lseek` allows for that.
 We did not use a copy from the agent, whose time of birth would differ from the one in `/proc/self/stat`.
 
 **What is left** is part of `spread-stand-in-shows`. A read that starts inside the file still gets 0, as a shell's `read` of `status` does. So does a static program that makes no System V call.

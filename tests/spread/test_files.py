@@ -318,12 +318,12 @@ def test_a_loose_file_takes_the_usual_calls(cluster, folder):
 def test_a_loose_file_is_shared_memory_within_one_machine(cluster, folder):
     agree(cluster, folder, """
         import mmap
-        os.dup2(os.open("data", os.O_RDWR | os.O_CREAT), 9); os.write(9, b"0123"); pages = mmap.mmap(9, 0); alarm(30)
+        os.dup2(os.open("data", os.O_RDWR | os.O_CREAT), 9); os.write(9, b"0123"); pages = mmap.mmap(9, 0); alarm(30); libc.lockf(9, 1, 1)
         pid = start_ready('''
         import mmap
-        libc.lockf(os.open("data", os.O_RDWR), 1, 0); pages = mmap.mmap(9, 0); pages[:1] = b"w"; ready()
+        libc.lockf(os.open("data", os.O_RDWR), 1, 1); pages = mmap.mmap(9, 0); pages[:1] = b"w"; ready()
         sigwait([SIGRTMIN]); os.pwrite(9, b"p", 2); say(pages[:], os.pread(9, 9, 0))''')
-        say(pages[:], libc.lockf(9, 2, 0)); pages[1:2] = b"m"; os.kill(pid, SIGRTMIN); say(wait(pid))
+        say(pages[:], libc.lockf(9, 2, -4)); pages[1:2] = b"m"; os.kill(pid, SIGRTMIN); say(wait(pid))
     """, "--loose-files")
 
 

@@ -226,14 +226,15 @@ HABITS = {
         for command in "ps -o ppid= -p %d", "ps -o ppid=,ruser= -p %d", "grep PPid /proc/%d/status", "cat /proc/%d/stat":
             say(os.popen(command % pid).read().split().count(parent))
         say(open("/proc/self/stat").read().split()[3] == parent, [line.split()[0] for line in open("/proc/self/status")])
-        os.system(f"bash -c 'while read name _; do echo $name; done </proc/{pid}/status'")'''))
+        os.system(f"bash -c 'while read name _; do echo $name; done </proc/{pid}/status'")
+        os.spawnlp(os.P_WAIT, "bash", "bash", "-c", f"exec </proc/{pid}/stat; read -d '(' _; read -d ')' name; echo $name")'''))
     """,
     "a_workers_descendants_are_found_by_their_parents": """
         pid = start_ready('''
         if os.fork(): sigwait([SIGRTMIN]); ready(); os._exit(os.wait()[1])
         for _ in range(3): os.fork() or (alarm(100), pause())
         ready(); say([os.wait()[1] for _ in range(3)])''')
-        search = f"ps -o comm= --ppid {pid}; pgrep -c -P {pid},$(pgrep -P {pid})"
+        search = f"ps -o comm= --ppid {pid}; pgrep -cP {pid},$(pgrep -P {pid})"
         os.system(search)
         for _ in range(3): wait(start(f"os.system({search!r})"))
         os.system(f"pkill -P $(pgrep -P {pid})"); say(wait(pid))

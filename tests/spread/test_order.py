@@ -144,6 +144,14 @@ JOBS = {
         sigwait([SIGUSR2]); say(SIGUSR1 in sigpending()); child and os.wait()''')
         os.killpg(os.getpgid(pid), SIGUSR1); os.killpg(pid, SIGUSR2); say(wait(pid), SIGUSR1 in sigpending())
     """,
+    "a_stopped_worker_in_its_own_session_outlasts_its_parent": """
+        out, into = pipe()
+        if not (parent := os.fork()):
+            pid = start_ready("os.setsid(); ready(); say(sigwait([SIGRTMIN]))", lambda: signal(SIGHUP, SIG_DFL))
+            os.kill(pid, SIGSTOP); wait(pid, os.WUNTRACED); os.write(into, b"%d" % pid); os._exit(0)
+        wait(parent); os.close(into); pid = int(os.read(out, 99))
+        libc.kill(pid, SIGCONT); libc.kill(pid, SIGRTMIN); read_all(out)
+    """,
     "a_worker_leaves_its_child_in_the_old_group": """
         if not (leader := os.fork()): pause()
         os.setpgid(leader, 0)

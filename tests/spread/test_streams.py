@@ -226,8 +226,8 @@ def test_a_worker_reads_and_sets_its_terminals_modes(cluster, folder):
         keys, terminal = os.openpty(); termios.tcsetwinsize(keys, (7, 99))
         wait(start('''
         import termios, tty
-        say([os.isatty(each) for each in (0, 1, 2, os.dup(0))], os.get_terminal_size(2), termios.tcgetattr(0))
-        termios.tcdrain(2); termios.tcflush(0, termios.TCIFLUSH); tty.setraw(0); say(libc.ioctl(0, termios.TCGETS, 8), ctypes.get_errno())
+        say([os.isatty(each) for each in (0, 1, os.dup(0))], os.get_terminal_size(0), termios.tcgetattr(0))
+        termios.tcdrain(0); termios.tcflush(0, termios.TCIFLUSH); tty.setraw(0); say(libc.ioctl(0, termios.TCGETS, 8), ctypes.get_errno())
         ''', lambda: (os.dup2(terminal, 0), os.dup2(terminal, 2))))
         say(termios.tcgetattr(terminal))
     """)
@@ -243,6 +243,13 @@ def test_workers_lines_stay_whole_on_a_slow_terminal(cluster, folder, size):
         semop(gate, 3)
         while text.count(10) < 3 * count: text += os.read(keys, 4096); time.sleep(.008)
         say([wait(pid) for pid in pids], len(set(text.split())))
+    """)
+
+
+def test_an_output_that_counts_as_a_terminal_gives_a_pager_its_keys(cluster, folder):
+    agree(cluster, folder, """
+        keys, terminal = os.openpty(); os.write(keys, b"q\\n")
+        wait(start("say(not os.isatty(2) or libc.read(2, bytes(9), 1) == 1)", lambda: os.dup2(terminal, 2)))
     """)
 
 

@@ -289,8 +289,9 @@ struct DeathSignalCall {
 // The worker is about to make a process group of its own, so the stand-in is to leave the old one too.
 struct LeaveGroupCall {
   uint64_t number = 0;
+  bool leaves_session = false;
 
-  KS_FIELDS(number)
+  KS_FIELDS(number, leaves_session)
 };
 
 struct FileAnswer {

@@ -1,8 +1,10 @@
 #include "cli/spread/pipe_calls.h"
 
 #include <asm/termbits.h>
+#include <linux/major.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 #include <csignal>
 
@@ -49,6 +51,8 @@ void describe_terminal(const HeldCall& call) {
   if (fstatat(pipe.get(), "", &status, AT_EMPTY_PATH | AT_STATX_DONT_SYNC) != 0 ||
       !S_ISFIFO(status.st_mode) || !call.is_alive())
     return call.answer();
+  status.st_rdev =
+      makedev(UNIX98_PTY_SLAVE_MAJOR + UNIX98_PTY_MAJOR_COUNT - 1, 0);  // unused, but glibc knows it
   status.st_mode = S_IFCHR | (status.st_mode & ACCESSPERMS);
   const long address = words[call.number == SYS_fstat ? 1 : 2];
   call.answer(tracer::poke(call.thread(), address, &status, sizeof status) ? 0 : -EFAULT);
@@ -79,7 +83,9 @@ void PipeCalls::control(const HeldCall& call, uint32_t stream) {
   });
 }
 
+// An output cannot be read, so it must not pass for a terminal: a pager would want its keys from it.
 void PipeCalls::control_terminal(const HeldCall& call, uint32_t stream) {
+  if (!launch_.files[stream].is_input()) return call.answer();
   const auto request = static_cast<uint32_t>(call.arguments[1]);
   const long argument = call.arguments[2];
   const size_t size = size_of_argument(request);

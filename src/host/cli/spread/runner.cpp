@@ -422,10 +422,11 @@ void Runner::serve_process(const HeldCall& call) {
   if (!has_started_) return call.answer();
   if (call.number != SYS_setsid && call.number != SYS_setpgid) return death_signal_.serve(call, worker_);
   if (!stand_in_may_follow(call)) return call.answer();
-  origin_.ask(call.thread(), LeaveGroupCall{}, [=, this](const FileAnswer& got) {
-    has_left_group_ |= got.result == 0;
-    call.answer();
-  });
+  origin_.ask(call.thread(), LeaveGroupCall{.leaves_session = call.number == SYS_setsid},
+              [=, this](const FileAnswer& got) {
+                has_left_group_ |= got.result == 0;
+                call.answer();
+              });
 }
 
 // It must stay in the old group to pass signals on to children there, or to use a terminal for a worker that

@@ -177,6 +177,7 @@ class StandIn {
   bool is_over_ = false;   // nothing of the worker's runs any more
   bool is_urged_ = false;  // its end must not wait for a reader
   bool is_heir_ = false;
+  bool worker_left_session_ = false;
 };
 
 std::string StandIn::run() {
@@ -247,6 +248,7 @@ void StandIn::serve(const DeathSignalCall& call) {
 // a SIGKILL would end all its descendants. As it is, they find no group here, and pass us by.
 void StandIn::serve(const LeaveGroupCall& call) {
   const pid_t group = witness_->pid();
+  worker_left_session_ = call.leaves_session;
   marked(SYS_setpgid, group, group);
   tell(FileAnswer{call.number, marked(SYS_setpgid, 0, group)});
 }
@@ -323,6 +325,9 @@ void StandIn::pass_signals_on() {
     const int number = is_death_signal ? death_signal_ : static_cast<int>(info.ssi_signo);
     const bool is_own = is_for_own_write(info) && !for_group;
     if (is_own || (number == SIGCONT && queued && info.ssi_int == kOwnContinue)) continue;
+    // Our group has been orphaned, which is nothing to a worker in another session.
+    if (worker_left_session_ && info.ssi_code == SI_KERNEL && (number == SIGHUP || number == SIGCONT))
+      continue;
     if (number == SIGCONT) {
       ++continues_;
       stop_due_ = 0;

@@ -83,11 +83,12 @@ long open_real_file(int forwarded) {
   return real;
 }
 
-// It stays open if a close would end a record lock that the process has by the file's path.
+// It stays open if the file is locked. A close would end the process's own record locks, and another's can
+// hide those.
 void close_real_file(int real) {
   struct flock lock{.l_type = F_WRLCK};
   marked(SYS_fcntl, real, F_OFD_GETLK, &lock);
-  if (lock.l_pid != raw(SYS_getpid)) raw(SYS_close, real);
+  if (lock.l_type == F_UNLCK) raw(SYS_close, real);
 }
 
 // The runner refuses the whole list for one such request.

@@ -48,6 +48,7 @@ KS_REPLACE_FOR_LIBC(ssize_t, splice, "2.5", int from, off_t* from_offset, int to
 }
 
 KS_TWINS(off_t, lseek, lseek64, int fd, off_t offset, int whence) {
+  if (whence == SEEK_CUR) offset = step_back_in_state(fd, offset);
   const std::optional<long> result = whence == SEEK_END ? seek_end_of_copy(fd, offset) : std::nullopt;
   return result ? to_libc(*result) : next_lseek.get()(fd, offset, whence);
 }

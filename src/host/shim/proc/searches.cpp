@@ -29,14 +29,15 @@ std::string_view file_name(const char* path) {
 }
 
 bool names_parents(std::string_view word) {
-  return word.starts_with("-P") || word.starts_with("--parent") || word.starts_with("--ppid");
+  const size_t past_flags = word.find_first_not_of("abcdefghijklmnopqrstuvwxyz", 1);  // as in -lP
+  return (word.starts_with('-') && past_flags != word.npos && word[past_flags] == 'P') ||
+         word.starts_with("--parent") || word.starts_with("--ppid");
 }
 
-// A process's children, group and session are all on its node, unless it is spread.
+// A process's group and session are on its node, unless it is spread.
 bool selects_relatives(std::string_view word) {
   constexpr const char* kOptions[] = {"-g", "--pgroup", "-s", "--session"};
-  return names_parents(word) ||
-         std::ranges::any_of(kOptions, [&](const char* option) { return word.starts_with(option); });
+  return std::ranges::any_of(kOptions, [&](const char* option) { return word.starts_with(option); });
 }
 
 // As in 123, -P123 or --parent=123,456.
@@ -94,7 +95,8 @@ bool has_missed(std::string_view tool, Words words) {
   if (std::ranges::count(kFindByName, tool) == 0) return false;
   const bool takes_pattern = tool != "pidof" && tool != "killall";
   if (takes_pattern && std::ranges::any_of(words, selects_relatives))
-    return std::ranges::none_of(words, names_parents) && std::ranges::any_of(words, names_stand_in);
+    return std::ranges::any_of(words, names_stand_in);
+  if (takes_pattern && std::ranges::any_of(words, names_parents)) return false;
   const bool is_whole = !takes_pattern || std::ranges::any_of(words, asks_for_whole_name);
   return std::ranges::any_of(words,
                              [&](const char* word) { return names_program_elsewhere(word, is_whole); });

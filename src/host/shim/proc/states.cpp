@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cstring>
 #include <utility>
 
@@ -46,6 +47,15 @@ bool is_running(int32_t tid) { return tell_agent({.op = programs::Op::Asleep, .i
   if (shown && std::cmp_equal(shown->place, place) && (changed || is_running(shown->tid))) letter = 'R';
 }
 
+// The last text that was given as longer than the kernel's.
+struct alignas(8) Growth {
+  int32_t descriptor = -1;
+  uint16_t size = 0;  // the kernel's
+  uint8_t place = 0;
+  uint8_t more = 0;
+};
+constinit std::atomic<Growth> last_growth{};
+
 // A spread worker's kernel shows 0 as its parent. `status` keeps its length, at the cost of some padding,
 // since a shell seeks back from its end. `stat` is one line, and grows. Returns the new count.
 [[gnu::noinline]] long show_parent(int descriptor, std::span<char> buffer, long count) {
@@ -68,6 +78,9 @@ bool is_running(int32_t tid) { return tell_agent({.op = programs::Op::Asleep, .i
   if (is_status ? end == count : !text.ends_with('\n') || end > std::ssize(buffer)) return count;
   memmove(&buffer[zero + more], &buffer[zero], end - more - zero);
   memcpy(&buffer[zero], parent.text, more + 1);
+  if (!is_status)
+    last_growth = {descriptor, static_cast<uint16_t>(count), static_cast<uint8_t>(zero),
+                   static_cast<uint8_t>(more)};
   return std::max(count, end);
 }
 
@@ -96,6 +109,13 @@ long review_read(int descriptor, std::span<char> buffer, long count, Reading rea
   const bool may_name_parent =
       count > 0 && programs::begins_like_state_file({buffer.data(), static_cast<size_t>(count)});
   return may_name_parent ? show_parent(descriptor, buffer, count) : count;
+}
+
+long step_back_in_state(int descriptor, long step) {
+  const Growth last = last_growth;
+  const bool crosses = last.descriptor == descriptor && step <= last.place - last.size - last.more &&
+                       raw(SYS_lseek, descriptor, 0, SEEK_CUR) == last.size && is_in_proc(descriptor);
+  return crosses ? step + last.more : step;
 }
 
 bool suits_state_stream(const char* mode, const void* caller) {

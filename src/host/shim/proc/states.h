@@ -18,6 +18,9 @@ long review_read(int descriptor, std::span<char> buffer, long count, Reading rea
 // The same for text from a descriptor that has been renewed already.
 void review_state(int descriptor, std::span<char> text);
 
+// A relative seek in a text that review_read may have lengthened, as the kernel must be given it.
+long step_back_in_state(int descriptor, long step);
+
 // Whether the next two can stand in for libc's stream, which `caller` is opening. Theirs only reads bytes.
 bool suits_state_stream(const char* mode, const void* caller);
 
