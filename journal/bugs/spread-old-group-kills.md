@@ -11,7 +11,7 @@
 **Cost.** A round trip for each such call.
 
 **What failed.** We first had the stand-in repeat the very call. A model tester showed that the new group's own signals then went by way of the stand-in. So `timeout -s KILL` killed every descendant, a stopped worker's child could not wake it, and the sender's pid was lost. `a_workers_new_group_signals_only_itself_and_names_the_sender` guards that.
-The witness's group is in the old session, so its orphaning hung up a stopped worker that had called `setsid`. The stand-in now drops those two signals.
+The witness's group is in the old session, so its orphaning hung up a stopped worker that had called `setsid`. The stand-in now drops that SIGHUP. Dropping the SIGCONT too lost a real one that had merged with it, so the worker still runs again.
 
 **What is left.** The stand-in stays in these cases. None was tried.
 

@@ -325,9 +325,9 @@ void StandIn::pass_signals_on() {
     const int number = is_death_signal ? death_signal_ : static_cast<int>(info.ssi_signo);
     const bool is_own = is_for_own_write(info) && !for_group;
     if (is_own || (number == SIGCONT && queued && info.ssi_int == kOwnContinue)) continue;
-    // Our group has been orphaned, which is nothing to a worker in another session.
-    if (worker_left_session_ && info.ssi_code == SI_KERNEL && (number == SIGHUP || number == SIGCONT))
-      continue;
+    // Our group has been orphaned, which is nothing to a worker in another session. The SIGCONT that comes
+    // with this may have merged with a real one.
+    if (worker_left_session_ && info.ssi_code == SI_KERNEL && number == SIGHUP) continue;
     if (number == SIGCONT) {
       ++continues_;
       stop_due_ = 0;
