@@ -1,7 +1,5 @@
 # A call on its way takes what was posted after its thread's signal
 
-This is fixed unless clocks differ. The rest is open, as `call-outruns-signal`.
-
 **The problem.** A process signals a thread whose `semop` is on its way, and then posts. If the post reaches the home first, the call takes it. A handler that jumps or exits then never sees that result.
 Linux has the same race until the signalled thread gets a core. Here it lasted until the call [expires](../decisions/three-hops.md#an-alarm), which is four usual calls and at least 5 ms.
 In 0.5.0 it lasted one round trip, because the home asked the node before each take. A handler that returns sees nothing wrong.
@@ -21,4 +19,8 @@ Its node looks at the thread after that change, so it sees every earlier signal.
 
 **Cost.** A simulated barrier's step takes seven hops in place of six, since its master's take crosses the arrivals.
 
-**What is left.** The call's date is from its node's wall clock. If that is ahead, the gap is as long as the lead, and at most the call's life. An offer for every take would need no clock, at one or two more hops for each. That was not tried.
+**A clock that is ahead.** The call's date was at first from its node's wall clock, so the gap was as long as that clock's lead. Now every answer and offer carries the head's steady clock.
+The node adds the time since it heard that, less 0.1% for drift. Such a date is never too late, and one from an earlier epoch, or none, is before everything. A killed or stopped caller that got its offer as it arrived always leaves it.
+An offer for every take was not needed. The test is `test_a_signalled_call_leaves_what_comes_later_though_its_clock_is_ahead`.
+
+That costs an offer for a node's first take at a home, or after a move, and for one that follows a post by less than an answer's trip.

@@ -1,13 +1,13 @@
 # A `close` waits for another thread's `shmat`
 
-A model tester found this in [the fix for closed descriptors](closefrom-beside-shmat.md). It is open, and no release had it.
+A model tester found this in [the fix for closed descriptors](closefrom-beside-shmat.md). No release had it.
 
 **How it shows.** A `shmat` waited through a cut of 8 s, and a sibling's `close` of a local file took 7.8 s.
 
 **Cause.** A `close` of a close-on-exec descriptor waits until the shim has none open, and `shmat` keeps one through its round trip.
 
-**Why the change stays.** Without it, the shim can use and close a program's file.
+**Fix.** While `shmat` waits for the cluster, it has only its socket open, and publishes that number. `close`, `closefrom` and `close_range` go ahead then, and leave that one out. The wait only peeks at the reply, since reading it brings another descriptor.
 
-**Untried.** The shim could publish its descriptors' numbers, so that only a `close` of those waits.
+**Cost.** Two more system calls for each `shmat`. Beyond 256 attaches at once in one process, closes wait as before. So does `dup2`, as in 0.6.0.
 
-**Test.** `test_a_close_does_not_wait_for_another_threads_attach` in `clients.held_calls`, which is expected to fail.
+**Test.** `test_a_close_does_not_wait_for_another_threads_attach` in `clients.held_calls`.

@@ -1,6 +1,6 @@
 # A sleeper that was once frozen is never passed over
 
-A model tester found this in [the fix for stopped sleepers](stopped-sleeper-is-counted.md). It is open, and no release had it.
+A model tester found this in [the fix for stopped sleepers](stopped-sleeper-is-counted.md). No release had it.
 
 **How it shows.** A `semop` slept through a freeze. Its node crashed 5 s later, and a post then waited for up to 2.5 s, where 0.6.0 took 0.06. No answer was wrong.
 
@@ -8,6 +8,8 @@ A model tester found this in [the fix for stopped sleepers](stopped-sleeper-is-c
 
 **Our mistake.** The fix had reworded the guarantee to allow this. The old words are back.
 
-**Untried.** The home could forget that showing when the thread returns, unless a program has seen it.
+**Fix.** The home notes whether a program has seen a sleeper. Once none of a set's sleepers is parked, it forgets the other showings. That costs a pass over the set's sleepers at each return.
 
-**Test.** `test_a_dead_sleeper_is_passed_over_though_it_was_once_frozen` in tests/known/test_outages.py, which is expected to fail.
+**What failed.** `Twin.ParkingChangesNothing` then parked a call on the strength of a showing that had just been forgotten. A call that has been unparked meanwhile now asks its home again.
+
+**Tests.** `Withdrawal.SleepersCanBePassedOverAgainOnceNoneIsParked` and `Withdrawal.ASleeperThatWasCountedStaysSoAfterItIsParked`.

@@ -372,13 +372,14 @@ def is_stopped_for_good(pid):
 
 
 @on_a_cluster
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: close-waits-for-shmat")
 def test_a_close_does_not_wait_for_another_threads_attach(world):
     segment = world.make("libc.shmget({key}, 4096, 0o1600)")
     world.victim(f"nattch({segment})")
     world.machines.drill("cut", VICTIM)
-    world.victim(f"in_thread(lambda: shmat({segment})), time.sleep(0.2)")
-    world.victim("in_thread(lambda: (os.close(os.open('/dev/null', 0)), ballast.append('closed'))), time.sleep(0.5)")
-    is_closed = world.victim("'closed' in ballast")
-    world.machines.drill("heal")
-    assert is_closed
+    try:
+        world.victim(f"in_thread(lambda: shmat({segment})), time.sleep(0.2)")
+        world.victim("in_thread(lambda: (os.close(os.open('/dev/null', 0)), ballast.append('closed')))")
+        eventually(lambda: world.victim("'closed' in ballast"))
+    finally:
+        world.machines.drill("heal")
+    eventually(lambda: world.observer(f"nattch({segment})") == 1)

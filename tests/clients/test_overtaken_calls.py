@@ -57,6 +57,10 @@ def test_a_call_that_has_taken_effect_returns_before_its_timer_fires(world, link
 @pytest.mark.parametrize("number", [signal.SIGUSR1, signal.SIGKILL], ids=["handled", "fatal"])
 @pytest.mark.parametrize("kind", ["value", "room"])
 def test_a_signalled_call_leaves_what_comes_later_on_a_slow_network(world, kind, number):
+    signal_on_the_way(world, kind, number)
+
+
+def signal_on_the_way(world, kind, number, lead=None):
     take, give, left = taking(world, "value")
     if kind == "room":
         id = world.make("libc.msgget({key}, 0o1600)")
@@ -66,6 +70,8 @@ def test_a_signalled_call_leaves_what_comes_later_on_a_slow_network(world, kind,
     with sending_late(world, 60):
         for _ in range(3):  # so that its node expects calls to be slow
             world.victim(f"{give}, {take}")
+        if lead is not None:
+            (world.machines.directory / f"node{VICTIM}/clock").write_text(f"+{lead}\n")
         world.victim.begin(take)
         world.victim.await_call()
         world.machines.ask_agent(VICTIM, "activity")
@@ -177,3 +183,25 @@ def test_a_timer_that_fires_after_the_answer_is_put_off_and_no_other_signal(worl
 
 def test_a_guarded_handler_reads_back_with_its_own_flags(world):
     assert world.machines.run(VICTIM, [CALLER, "flags", "alarm", 0, 0]).stdout == "1\n"
+
+
+@pytest.mark.parametrize("kind", ["message", "value"])
+def test_a_sleeper_that_was_stopped_in_a_cut_takes_nothing_later(world, kind):
+    take, give, left = taking(world, kind)
+    world.victim.begin(take)
+    world.settle(world.victim)
+    world.machines.drill("cut", VICTIM)
+    try:
+        world.victim.signal(signal.SIGSTOP)
+        await_waking(world.victim)
+        assert world.observer(give) == 0
+    finally:
+        world.machines.drill("heal")
+    world.victim.await_stop()
+    assert world.observer(left) == 0
+
+
+@pytest.mark.parametrize("kind, number", [("value", signal.SIGKILL), ("room", signal.SIGUSR1)])
+def test_a_signalled_call_leaves_what_comes_later_though_its_clock_is_ahead(tmp_path, monkeypatch, kind, number):
+    with own_clocks(tmp_path, monkeypatch) as world:
+        signal_on_the_way(world, kind, number, lead=0.1)

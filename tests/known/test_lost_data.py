@@ -35,23 +35,17 @@ def test_a_receive_that_a_signal_ends_leaves_the_message(tmp_path):
             assert world.victim.result() == 4 or world.observer(f"queued({queue})") == 1
 
 
-@pytest.mark.parametrize(
-    "kind",
-    [
-        pytest.param("message", marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: killed-receiver-takes-message")),
-        pytest.param("value", marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: call-outruns-signal")),
-    ],
-)
-def test_a_killed_caller_takes_nothing_later_though_its_clock_is_ahead(tmp_path, monkeypatch, kind):
+@known("killed-receiver-takes-message", is_race=True)
+def test_a_killed_sleeper_takes_nothing_later_though_its_clock_is_ahead(tmp_path, monkeypatch):
     with own_clocks(tmp_path, monkeypatch) as world:
         cluster = world.machines
-        take, give, left = taking(world, kind)
+        take, give, left = taking(world, "message")
         with Weather(cluster, "--delay-ms", 100, source=VICTIMS_ADDRESS):
             for _ in range(4):  # so that its node expects calls to be slow
                 world.victim(f"{give}, {take}")
             (cluster.directory / f"node{VICTIM}/clock").write_text("+0.15\n")
             world.victim.begin(take)
-            world.settle(world.victim) if kind == "message" else world.victim.await_call()
+            world.settle(world.victim)
             cluster.ask_agent(VICTIM, "activity")
             world.victim.kill_unseen()
             time.sleep(0.02)

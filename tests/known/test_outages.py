@@ -5,7 +5,7 @@ import shutil
 
 from localcluster import LocalCluster, eventually
 from stage import heavy
-from support import PATIENCE, comes_true, configured
+from support import PATIENCE, comes_true
 from test_known_issues import known
 from test_listed_machines import with_settings
 
@@ -44,22 +44,3 @@ def test_a_cluster_that_was_stopped_one_by_one_starts_with_the_listed_machines_l
     for byte in everyone:
         agents.start(byte, COUNCIL, first_start=False)
     assert comes_true(lambda: agents.status(150).get("serving"), 25)
-
-
-@heavy
-@known("thawed-sleeper-holds-post")
-def test_a_dead_sleeper_is_passed_over_though_it_was_once_frozen(tmp_path):
-    def change(by):
-        return ["perl", "-e", f"semop(semget(1, 1, 01600), pack 's3', 0, {by}, 0) or die"]
-
-    with configured(tmp_path, 4, "lease_ms = 10000\n") as cluster:
-        sleeper = cluster.start(3, change(-1))
-        eventually(lambda: "perl" in cluster.keyspan("blocked").stdout)
-        for fault, frozen in ("blackout", True), ("heal", False):
-            cluster.drill(fault)
-            eventually(lambda: cluster.ask_agent(3, "status")["frozen"] == frozen, 60)
-        if comes_true(lambda: sleeper.poll() is not None, 3):
-            raise RuntimeError("the sleeper has ended")
-        cluster.drill("crash", 3)
-        post = cluster.start(0, change(1))
-        assert comes_true(lambda: post.poll() == 0, 5)

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/time.h"
+#include "model/machine.h"
 #include "sysv/call.h"
 #include "sysv/keyspaces/space_protocol.h"
 #include "sysv/listing/listing.h"
@@ -75,6 +76,10 @@ struct OfferId {
   KS_FIELDS(map_version, number)
 };
 
+inline bool precedes(const Moment& one, const Moment& other) {
+  return std::pair(one.epoch, one.time) < std::pair(other.epoch, other.time);
+}
+
 // ---- Commands ----
 
 // Invoke::interrupted, for a call whose thread was gone before the call left its node. It does nothing.
@@ -85,9 +90,10 @@ inline constexpr int32_t kAbandoned = -1;
 struct Expiry {
   WallTime sent;  // by the home's clock, as far as the node knows it
   Duration life{};
+  Moment left;  // its node, at the earliest; see HomeClocks
 
   bool has_passed(WallTime now) const { return sent < now - life || sent > now + life; }
-  KS_FIELDS(sent, life)
+  KS_FIELDS(sent, life, left)
 };
 
 struct Invoke {
@@ -101,7 +107,7 @@ struct Invoke {
   KS_FIELDS(id, subject, request, interrupted, permit, expiry)
 };
 
-// Of a killed claimant, which keeps only what came earlier.
+// Of a claimant that is killed or stopped, which keeps only what came earlier.
 struct Death {
   Duration ago{};
   WallTime at;  // as in Expiry
@@ -253,8 +259,9 @@ struct Ping {
   Kind kind = Kind::Set;
   int32_t object = 0;
   CallId sleeper = 0;  // a program is looking at its thread's state, or it is about to be parked
+  bool parks = false;  // the latter
 
-  KS_FIELDS(call, kind, object, sleeper)
+  KS_FIELDS(call, kind, object, sleeper, parks)
 };
 
 using Command =
@@ -408,8 +415,9 @@ struct Notice {
 
   CallId call = 0;
   Body body;
+  Moment made;
 
-  KS_FIELDS(call, body)
+  KS_FIELDS(call, body, made)
 };
 
 Bytes encode_command(const Command& command);

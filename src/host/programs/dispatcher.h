@@ -70,7 +70,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   void on_interrupt(pid_t host_tid) override;
   bool is_running(sysv::CallId call) override;
   bool can_claim(sysv::CallId call) override;
-  std::optional<Duration> dead_for(sysv::CallId id) override;
+  std::optional<Duration> halted_for(sysv::CallId id) override;
   bool is_node_frozen() const { return frozen_until_ == kNever || (freeze_probe_ && freeze_probe_()); }
   Disturbance disturbance_of(const Thread& thread) const;
   void note_interrupt(Thread& thread);

@@ -165,12 +165,12 @@ bool Dispatcher::can_claim(sysv::CallId call) {
   return found != calls_.end() && found->second->call->ioctl && !must_yield_to_signal(*found->second);
 }
 
-// An ioctl gets one interrupt. If that came before the death, the error is on the side of leaving an offer.
-// It may have lain unread, but a held thread never runs again once it has learnt of its death.
-std::optional<Duration> Dispatcher::dead_for(sysv::CallId id) {
+// An ioctl gets one interrupt. If that came before the signal, the error is on the side of leaving an offer.
+// It may have lain unread, but a held thread never runs again once it has learnt of it.
+std::optional<Duration> Dispatcher::halted_for(sysv::CallId id) {
   const Thread& thread = *calls_.at(id);
   const Thread::Call& call = *thread.call;
-  if (!call.woken || find_disturbance(thread.host_tid) != Disturbance::Death) return std::nullopt;
+  if (!call.woken || !halts(find_disturbance(thread.host_tid))) return std::nullopt;
   return std::max(clock_.now() - call.woken_at, time_since_last_turn(thread.host_tid));
 }
 

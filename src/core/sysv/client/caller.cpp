@@ -48,6 +48,7 @@ Caller::Caller(const Settings& settings, const Origin& self, const Clock& clock,
       private_homes_(port, settings.object_shards, first_shard_of(self, settings)),
       keys_(settings, clock, port, first_shard_of(self, settings)),
       expiry_policy_(clock, settings.object_shards),
+      home_clocks_(clock, settings.object_shards),
       gatherer_(port, settings.object_shards) {}
 
 // ---- A call's way out ----
@@ -216,6 +217,7 @@ void Caller::send_home(Invoke invoke) {
   if (!pending.expiry) pending.expiry = expiry_policy_.first(home, pending.alarm);
   if (!expires(invoke)) return submit(pending, home, std::move(invoke));
   invoke.expiry = pending.expiry;
+  invoke.expiry->left = home_clocks_.earliest(home);
   Command command = std::move(invoke);
   submit(pending, home, command);
   pending.expiring = std::get<Invoke>(std::move(command));
@@ -236,7 +238,7 @@ void Caller::submit(Pending& pending, ShardId shard, const Command& command) {
 void Caller::update(CallId call, const Pending& pending, Update::Verb verb, const Offer& offer) {
   const bool claims = verb == Update::Verb::Claim;
   std::optional<Death> death;
-  if (const auto ago = claims && !offer.firm ? pending.waiter->dead_for(call) : std::nullopt)
+  if (const auto ago = claims && !offer.firm ? pending.waiter->halted_for(call) : std::nullopt)
     death = {*ago, expiry_policy_.now_at(*pending.shard) - *ago};
   Bytes command =
       encode_command(Update{pending.kind, pending.object, call, verb, pending.interrupted, offer.id, death});
@@ -279,11 +281,11 @@ void Caller::ping(CallId call, bool parks, std::function<void(bool)> done) {
   const bool takes_nothing = pending.expiring && !releases(pending.expiring->request);
   const CallId id = ++last_id_;
   gatherer_.gather(
-      id, Ping{id, pending.kind, pending.object, parks && takes_nothing ? 0 : call}, {*pending.shard},
-      [this, call, parks, at_end, offer = pending.last_offer, expiries = pending.expiries,
+      id, Ping{id, pending.kind, pending.object, parks && takes_nothing ? 0 : call, parks}, {*pending.shard},
+      [this, call, parks, at_end, offer = pending.last_offer, setbacks = pending.setbacks,
        done = std::move(done)](const std::vector<Notice::Body>& answers) {
         const auto open = calls_.find(call);
-        if (open == calls_.end() || open->second.last_offer != offer || open->second.expiries != expiries)
+        if (open == calls_.end() || open->second.last_offer != offer || open->second.setbacks != setbacks)
           return ping(call, parks, done);
         const bool is_asleep = !answers.empty() && std::get<Done>(answers.front()).value != 0;
         open->second.claiming && !is_asleep ? open->second.followers.push_back(at_end) : done(is_asleep);
@@ -320,7 +322,10 @@ void Caller::set_parked(CallId call, bool parked) {
   const auto found = calls_.find(call);
   if (found == calls_.end()) return;
   found->second.parked = parked;
-  if (!parked) report_parking(call, Update::Verb::Unpark);
+  if (!parked) {
+    ++found->second.setbacks;
+    report_parking(call, Update::Verb::Unpark);
+  }
   retry_offers(call);
 }
 
@@ -338,6 +343,7 @@ void Caller::report_parking(CallId call, Update::Verb verb) {
 void Caller::on_notice(ShardId shard, const Bytes& notice) {
   std::optional<Notice> decoded = decode_notice(notice);
   KS_CHECK(decoded);
+  home_clocks_.hear(shard, decoded->made);
   const CallId call = decoded->call;
   if (const auto* free = std::get_if<Free>(&decoded->body)) {
     auto confirm_freed = [this, shard, id = free->segment.id] {
@@ -446,7 +452,7 @@ void Caller::on_probe(CallId call) {
 void Caller::on_expired(CallId call, const Expired& expired) {
   Pending& pending = calls_.at(call);
   if (pending.withdrawn || !may_leave(*pending.expiring)) return finish(call, {-kNeverSlept, {}, {}});
-  ++pending.expiries;
+  ++pending.setbacks;
   pending.expiry = expiry_policy_.next(*pending.shard, *pending.expiry, expired, pending.alarm);
   send_home(*std::move(pending.expiring));
 }
@@ -455,7 +461,7 @@ void Caller::on_expired(CallId call, const Expired& expired) {
 // post counts as made in time. But what it would take may have come since.
 bool Caller::may_leave(const Invoke& invoke) {
   Waiter& waiter = *calls_.at(invoke.id).waiter;
-  return waiter.can_claim(invoke.id) && !(expires(invoke) && waiter.dead_for(invoke.id));
+  return waiter.can_claim(invoke.id) && !(expires(invoke) && waiter.halted_for(invoke.id));
 }
 
 void Caller::check_after_wait(const Invoke& invoke) {

@@ -13,6 +13,7 @@
 #include "sysv/client/end_barrier.h"
 #include "sysv/client/expiry_policy.h"
 #include "sysv/client/get_coalescer.h"
+#include "sysv/client/home_clocks.h"
 #include "sysv/client/private_homes.h"
 #include "sysv/client/save_queue.h"
 #include "sysv/client/undo_queue.h"
@@ -38,8 +39,8 @@ class Waiter {
   // The same for a result that takes nothing, and so need not give way to a signal's handler.
   virtual bool is_running(CallId call) { return can_claim(call); }
 
-  // After can_claim: how long ago a thread that is still held in its call was killed.
-  virtual std::optional<Duration> dead_for(CallId /*call*/) { return std::nullopt; }
+  // After can_claim: how long ago a thread that is still held in its call was killed or told to stop.
+  virtual std::optional<Duration> halted_for(CallId /*call*/) { return std::nullopt; }
 
   // Whether a receive could store that many bytes. If it cannot tell yet, the offer waits for
   // Caller::retry_offers or Caller::withdraw.
@@ -224,7 +225,7 @@ class Caller final : public ShardClient {
     Time alarm = kNever;
     std::optional<Expiry> expiry;    // also times the calls that carry none
     std::optional<Invoke> expiring;  // as last sent, if it does
-    uint32_t expiries = 0;
+    uint32_t setbacks = 0;  // expiries and ends of parking, which outdate a Ping
     std::optional<uint32_t> thread;  // if the page layer follows the call
     bool may_sleep = false;
     bool inert = false;  // a read or a look-up
@@ -295,6 +296,7 @@ class Caller final : public ShardClient {
   KeyBorrower keys_;
   std::vector<std::pair<CallId, int32_t>> hits_;  // gets that a loan has answered, with their results
   ExpiryPolicy expiry_policy_;
+  HomeClocks home_clocks_;
   bool frozen_ = false;
   absl::flat_hash_map<CallId, Pending> calls_;
   absl::flat_hash_map<UndoList, ListUse> lists_;

@@ -67,7 +67,7 @@ class ObjectTable {
 
   bool show_asleep(const Origin& from, const Ping& ping, const StepContext& context) {
     if constexpr (!kIsSegment) {
-      if (Object* object = find_object(ping.object)) return object->show_asleep(from, ping.sleeper, context);
+      if (Object* object = find_object(ping.object)) return object->show_asleep(from, ping, context);
     }
     return false;
   }

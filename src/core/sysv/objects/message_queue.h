@@ -121,7 +121,7 @@ class MessageQueue final : public WaitingRoom {
   void on_lapse(const StepContext& context) override;
   void on_return(const StepContext& context) override;
   bool are_rivals(const Call& one, const Call& other) const override;
-  void on_seen(Sleeper& sleeper) override { sleeper.seen = true; }
+  void on_seen(Sleeper& sleeper, bool /*by_program*/) override { sleeper.seen = true; }
   void on_leave(Ticket ticket) override;
   void answer(const Call& call, int64_t value, Bytes data, const StepContext& context) override;
   Ticket awaited_delivery(Ticket message, Ticket before = UINT64_MAX) const;  // the last, or 0
@@ -174,7 +174,7 @@ class MessageQueue final : public WaitingRoom {
   LastUse received_;
   std::map<SnapshotId, QueueCopy<Message>> copies_;
   uint64_t longest_text_ = 0;  // that anyone has tried to send
-  WallTime crowded_at_;        // ever since, there has been room for that
+  Moment crowded_at_;        // ever since, there has been room for that
 };
 
 }  // namespace keyspan::sysv

@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "model/machine.h"
 #include "sysv/call.h"
 
 namespace keyspan::sysv {
@@ -10,22 +11,22 @@ namespace keyspan::sysv {
 // When a set's values last rose and fell. In a large set several share a record, so a date may be too late.
 class SemaphoreMoves {
  public:
-  void note(std::span<const SemOp> applied, WallTime now) {
+  void note(std::span<const SemOp> applied, Moment now) {
     for (const SemOp& op : applied) {
       if (op.change != 0) note(op.number, op.change > 0, now);
     }
   }
 
-  void note(std::span<const uint16_t> replaced, WallTime now) {
+  void note(std::span<const uint16_t> replaced, Moment now) {
     for (const uint16_t number : replaced) {
       for (const bool rises : {true, false}) note(number, rises, now);
     }
   }
 
   // For a take, or a wait for zero.
-  WallTime last_help_for(const SemOp& op) const {
+  Moment last_help_for(const SemOp& op) const {
     const size_t place = place_of(op.number, op.change < 0);
-    return place < dates_.size() ? dates_[place] : WallTime();
+    return place < dates_.size() ? dates_[place] : Moment();
   }
 
   KS_FIELDS(dates_)
@@ -35,13 +36,13 @@ class SemaphoreMoves {
 
   static size_t place_of(uint16_t number, bool rises) { return number % kRecords * 2 + (rises ? 1 : 0); }
 
-  void note(uint16_t number, bool rises, WallTime now) {
+  void note(uint16_t number, bool rises, Moment now) {
     const size_t place = place_of(number, rises);
     if (place >= dates_.size()) dates_.resize(place + 1);
     dates_[place] = now;
   }
 
-  std::vector<WallTime> dates_;
+  std::vector<Moment> dates_;
 };
 
 }  // namespace keyspan::sysv

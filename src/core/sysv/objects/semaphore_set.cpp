@@ -149,7 +149,7 @@ void SemaphoreSet::operate(Call call, const StepContext& context) {
     return sleep_or_end(ticket, context);
   }
 
-  moves_.note(ops_of(call), context.step.wall);
+  moves_.note(ops_of(call), context.step.moment);
   record(call, context);
   wake_after(call, context);
   reply_as_waker(call, 0, context);
@@ -208,7 +208,7 @@ int64_t SemaphoreSet::count_sleepers(uint16_t number, bool for_zero, const StepC
     const SemOp& op = ops_of(blocked.call)[blocked_at];
     if (op.number != number || (op.change == 0) != for_zero) continue;
     ++count;
-    on_seen(sleeper(ticket));
+    on_seen(sleeper(ticket), true);
     if (!passed_over) continue;
     sleeper(ticket).stage = Stage::Asleep;
     line_up(ticket, blocked_at);
@@ -316,7 +316,7 @@ void SemaphoreSet::wake_after(const Call& call, const StepContext& context) {
 
 void SemaphoreSet::wake_after_setting(std::span<const uint16_t> changed, const StepContext& context) {
   note_change(context);
-  moves_.note(changed, context.step.wall);
+  moves_.note(changed, context.step.moment);
   wake_after(changed, context);
 }
 
@@ -404,7 +404,7 @@ bool SemaphoreSet::try_sleeper(Ticket ticket, const StepContext& context) {
   leave_convoy(ticket);
   step_out(ticket);
   const bool is_first = log_of(ops_of(tried.call).front().number) == nullptr;
-  if (attempt.applied()) moves_.note(ops_of(tried.call), context.step.wall);
+  if (attempt.applied()) moves_.note(ops_of(tried.call), context.step.moment);
   offer(ticket, attempt.error, context);
   if (is_first) probe_next(line, context);
   return attempt.applied();
@@ -421,8 +421,20 @@ bool SemaphoreSet::are_rivals(const Call& one, const Call& other) const {
   return groups_.of(ops_of(one).front().number) == groups_.of(ops_of(other).front().number);
 }
 
-void SemaphoreSet::on_seen(Sleeper& sleeper) {
+void SemaphoreSet::on_seen(Sleeper& sleeper, bool by_program) {
+  sleeper.seen |= by_program;
   if (!std::exchange(sleeper.counted, true)) ++counted_;
+}
+
+// Once nobody is parked, a sleeper with no offer is as it was before. One of a suspected node has kept its turns
+// only by being counted, so it stays so.
+void SemaphoreSet::on_unparked(const StepContext& context) {
+  if (counted_ == 0 || std::ranges::any_of(sleepers(), [](const auto& each) { return each.second.call.may_be_parked; })) return;
+  for (const auto& [ticket, each] : sleepers()) {
+    if (!each.counted || each.seen || each.stage != Stage::Asleep || context.suspects.contains(each.call.from)) continue;
+    sleeper(ticket).counted = false;
+    --counted_;
+  }
 }
 
 void SemaphoreSet::on_leave(Ticket ticket) {

@@ -147,7 +147,8 @@ class SemaphoreSet final : public WaitingRoom {
   void on_lapse(const StepContext& context) override;
   void on_return(const StepContext& context) override;
   bool are_rivals(const Call& one, const Call& other) const override;
-  void on_seen(Sleeper& sleeper) override;
+  void on_seen(Sleeper& sleeper, bool by_program) override;
+  void on_unparked(const StepContext& context) override;
   void on_leave(Ticket ticket) override;
   void answer(const Call& call, int64_t value, Bytes data, const StepContext& context) override;
 

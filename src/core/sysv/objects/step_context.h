@@ -40,7 +40,7 @@ struct StepContext {
   }
 
   void tell(const Origin& to, CallId call, Notice::Body body) const {
-    step.notify(to, encode_notice({call, std::move(body)}));
+    step.notify(to, encode_notice({call, std::move(body), step.moment}));
   }
   // False if the call has been sent back, to borrow from its space's quota. It borrows the whole amount,
   // because a count on the way would take back the part that this shard has.
@@ -50,7 +50,7 @@ struct StepContext {
     return has_room;
   }
   void reply(const Call& call, int64_t value, Bytes data = {}) const {
-    Bytes done = encode_notice({call.id, Done{value, std::move(data), std::nullopt}});
+    Bytes done = encode_notice({call.id, Done{value, std::move(data), std::nullopt}, step.moment});
     assured ? step.notify_assured(call.from, std::move(done)) : step.notify(call.from, std::move(done));
   }
 };

@@ -47,7 +47,8 @@ void WaitingRoom::update(const Origin& from, const Update& update, const StepCon
       return;
     case Update::Verb::Park:
     case Update::Verb::Unpark:
-      return asked.call.note_parking(update.verb);
+      asked.call.note_parking(update.verb);
+      return asked.call.may_be_parked ? void() : on_unparked(context);
     case Update::Verb::Resume:
     case Update::Verb::Stored:
       return;
@@ -57,6 +58,8 @@ void WaitingRoom::update(const Origin& from, const Update& update, const StepCon
 // A slow claim makes the death seem later by one measure, and a clock that is ahead by the other. The earlier
 // date errs towards leaving a message.
 bool WaitingRoom::was_served_alive(const Sleeper& sleeper, const Death& death, const Date& now) {
+  // Nobody can tell that such a call had begun, so no clock need decide.
+  if (!sleeper.was_woken && !sleeper.seen && !sleeper.counted) return false;
   const Date& served = sleeper.served_at;
   return served.wall <= std::min(now.wall - death.ago, death.at) &&
          !now.moment.is_within(death.ago, served.moment);
@@ -80,13 +83,13 @@ void WaitingRoom::time_out(Ticket ticket, const StepContext& context) {
   sleep_or_end(ticket, context);
 }
 
-bool WaitingRoom::show_asleep(const Origin& from, CallId call, const StepContext& context) {
-  const auto found = tickets_.find({from, call});
+bool WaitingRoom::show_asleep(const Origin& from, const Ping& ping, const StepContext& context) {
+  const auto found = tickets_.find({from, ping.sleeper});
   if (found == tickets_.end() || !available(sleeper(found->second), context)) return false;
   // A lapse would pass their offers on to this one, so their wakers must wait too.
   for (auto& [ticket, ahead] :
        std::ranges::subrange(sleepers_.begin(), sleepers_.upper_bound(found->second))) {
-    if (available(ahead, context) && are_rivals(ahead.call, sleeper(found->second).call)) on_seen(ahead);
+    if (available(ahead, context) && are_rivals(ahead.call, sleeper(found->second).call)) on_seen(ahead, !ping.parks);
   }
   return true;
 }
@@ -233,7 +236,7 @@ Ticket WaitingRoom::add_sleeper(Call call, const StepContext& context) {
   const Ticket ticket = next_ticket();
   tickets_[{call.from, call.id}] = ticket;
   sleepers_.emplace_hint(sleepers_.end(), ticket, Sleeper{std::move(call), context.now(), Stage::Asleep, {}});
-  sleeper(ticket).served_at = Date::of(context.step);
+  sleeper(ticket).served_at = context.step.moment;
   return ticket;
 }
 
@@ -241,14 +244,17 @@ void WaitingRoom::make_offer(Sleeper& sleeper, Firmness firmness, const StepCont
   const bool firm = firmness == Firmness::Firm;
   sleeper.stage = Stage::Offered;
   sleeper.sleep = 0;
-  sleeper.served_at = std::ranges::max(sleeper.served_at, changed_at_, {}, &Date::order);
+  if (precedes(sleeper.served_at.moment, changed_at_.moment)) {
+    sleeper.served_at = changed_at_;
+    sleeper.was_woken = true;
+  }
   sleeper.offer = {
       {context.step.map_version, next_ticket()}, firm, sleeper.counted, firmness == Firmness::Assured};
   Offer sent = sleeper.offer;
   sent.message = std::move(message);
   // A claim cannot be taken back. So a message is claimed only from a chain that has just been seen to work.
   if (firm || !sent.message.empty()) return context.tell(sleeper.call.from, sleeper.call.id, std::move(sent));
-  context.step.notify_early(sleeper.call.from, encode_notice({sleeper.call.id, std::move(sent)}));
+  context.step.notify_early(sleeper.call.from, encode_notice({sleeper.call.id, std::move(sent), context.step.moment}));
 }
 
 // After a longer time, one more hop costs little.

@@ -19,7 +19,7 @@ class WaitingRoom {
   void set_standing(const Origin& origin, Standing standing, const StepContext& context);
 
   // Whether the call sleeps in its place. If so it now counts as seen, as do its rivals ahead of it.
-  bool show_asleep(const Origin& from, CallId call, const StepContext& context);
+  bool show_asleep(const Origin& from, const Ping& ping, const StepContext& context);
 
   // Its space is no longer still.
   void go_on(const StepContext& context);
@@ -49,7 +49,6 @@ class WaitingRoom {
     Moment moment;
 
     static Date of(const Step& step) { return {step.wall, step.moment}; }
-    std::pair<Epoch, Time> order() const { return {moment.epoch, moment.time}; }
     KS_FIELDS(wall, moment)
   };
 
@@ -61,13 +60,15 @@ class WaitingRoom {
     Ticket message = 0;  // the one that the offer names
     // Until GETNCNT, GETZCNT or its thread's state has shown a semop asleep, nobody can tell that it has
     // begun, so it may be passed over while its node is frozen or suspected. From then on it may not.
+    // Nor may it while it or a rival behind it is parked.
     bool counted = false;
-    bool seen = false;  // a receiver's thread has been shown asleep; it may still be passed over
+    bool seen = false;  // by a program. A receiver may still be passed over, and a parked one counts as seen
     Ticket sleep = 0;   // see Asleep; 0 once it could have been served
     Epoch sleep_epoch = 0;
     std::optional<Moment> alive_at;  // its node's latest word, if it came when the sleeper was next in line
     std::optional<Moment> probed_at;
     Date served_at;            // by then it had arrived, and all that it is offered was there
+    bool was_woken = false;  // its offer has followed a change since it arrived
     bool is_owed_time = true;  // it has not slept since it arrived or was passed over
 
     void pass_over() {
@@ -76,7 +77,7 @@ class WaitingRoom {
     }
     bool has_offer() const { return stage == Stage::Offered || stage == Stage::Claimed; }
     KS_FIELDS(call, since, stage, offer, message, counted, seen, sleep, sleep_epoch, alive_at, probed_at,
-              served_at, is_owed_time)
+              served_at, was_woken, is_owed_time)
   };
 
   ~WaitingRoom() = default;
@@ -101,7 +102,10 @@ class WaitingRoom {
   // Whether what wakes the one could wake the other.
   virtual bool are_rivals(const Call& one, const Call& other) const = 0;
 
-  virtual void on_seen(Sleeper& sleeper) = 0;
+  virtual void on_seen(Sleeper& sleeper, bool by_program) = 0;
+
+  // A parked call's thread is held again.
+  virtual void on_unparked(const StepContext& /*context*/) {}
 
   // Gives a sleeper, which has been removed, its result.
   virtual void answer(const Call& call, int64_t value, Bytes data, const StepContext& context) {
@@ -123,12 +127,12 @@ class WaitingRoom {
 
   // For whatever might let a blocked call finish.
   void note_change(const StepContext& context) { changed_at_ = Date::of(context.step); }
-  WallTime changed_at() const { return changed_at_.wall; }
+  Moment changed_at() const { return changed_at_.moment; }
 
   // On Linux such a call might have slept until then, and a signal might have ended it first. So it gets an
   // offer, like a sleeper. Its node then looks at the thread after that change, and sees any earlier signal.
-  static bool was_on_its_way(const Call& call, WallTime change) {
-    return call.expiry && call.expiry->sent < change;
+  static bool was_on_its_way(const Call& call, const Moment& change) {
+    return call.expiry && precedes(call.expiry->left, change);
   }
 
   Ticket add_sleeper(Call call, const StepContext& context);

@@ -211,7 +211,7 @@ class TestCluster {
     Recorder original;
     original.wall = time_;
     original.map_version = 7;
-    original.moment.epoch = head_moves_;
+    original.moment = {head_moves_, Time() + time_.time_since_epoch()};
     original.keeper = std::ranges::find(nodes_, false, &Node::expelled)->origin;
     if (check_snapshots) {
       Recorder repeated = original;

@@ -90,6 +90,27 @@ TEST_F(Withdrawal, ATakeDoesNotReturnBeforeAParkedOneAheadOfIt) {
   expect_no_contradiction(first, second);
 }
 
+TEST_F(Withdrawal, SleepersCanBePassedOverAgainOnceNoneIsParked) {
+  semop(1, -1);
+  const Thread& first = parked(semop(1, -1));
+  const Thread& second = parked(semop(2, -1));
+  for (const Thread* back : {&first, &second}) c.node(back->node).caller.set_parked(back->call, false);
+  c.settle();
+  c.node(1).silent = true;
+  c.set_standing(1, Standing::Suspected);
+  EXPECT_EQ(semop(0, +1).value(), 0);
+  EXPECT_EQ(second.value(), 0);
+}
+
+TEST_F(Withdrawal, ASleeperThatWasCountedStaysSoAfterItIsParked) {
+  Thread& sleeper = semop(1, -1);
+  EXPECT_EQ(c.call(0, control(Kind::Set, set, GETNCNT)).value(), 1);
+  c.node(1).caller.set_parked(parked(sleeper).call, false);
+  c.settle();
+  c.node(1).silent = true;
+  EXPECT_FALSE(semop(0, +1).result);
+}
+
 TEST_F(Withdrawal, ASecondSendWaitsForAParkedReceiverOfTheFirst) {
   Thread& receiver = parked(c.call(1, Receive{queue, 0, 9, 0}));
   c.call(0, Send{queue, 1, Bytes("a"), 0});

@@ -1,5 +1,7 @@
 #include "shim/memory/segment_link.h"
 
+#include <sys/socket.h>
+
 #include "abi/attach_steps.h"
 #include "shim/ipc/exchange.h"
 #include "shim/memory/segment_door.h"
@@ -51,11 +53,11 @@ long PagerLink::ask(pager::Request request, int send, int* received) {
 
     pager::Reply reply{};
     long size = send_packet(socket_, &request, sizeof(request), send);
+    if (size > 0 && attaches) await_reply();
     if (size > 0) size = receive_packet(socket_, &reply, sizeof(reply), descriptors);
     if (attaches && size == sizeof(reply) && reply.value >= 0) {
-      if (const long error =
-              ask_pager_held({.verb = pager::Verb::Proceed, .length = static_cast<uint64_t>(reply.value)}))
-        return error;
+      if (const long error = proceed(reply.value)) return error;
+      await_reply();
       size = receive_packet(socket_, &reply, sizeof(reply), descriptors);
     }
     if (size != sizeof(reply)) {
@@ -75,6 +77,18 @@ long PagerLink::ask(pager::Request request, int send, int* received) {
     if (reply.reason[0] != '\0') die(reply.reason);
     if (reply.value != -EAGAIN) return reply.value;
   }
+}
+
+// It leaves the reply unread, since that may bring a descriptor.
+void PagerLink::await_reply() {
+  const DescriptorsBorrowed::Lull lull(*borrowed_, socket_);
+  msghdr nothing{};
+  persist(SYS_recvmsg, socket_, &nothing, MSG_PEEK);
+}
+
+long PagerLink::proceed(uint64_t attach) {
+  const DescriptorsBorrowed::Lull lull(*borrowed_, socket_);
+  return ask_pager_held({.verb = pager::Verb::Proceed, .length = attach});
 }
 
 void PagerLink::hang_up() {

@@ -35,6 +35,8 @@ class PagerLink {
   bool was_closed();
 
  private:
+  void await_reply();
+  long proceed(uint64_t attach);
   void hang_up();
 
   SignalsBlocked blocked_{SignalsBlocked::OnlyHandled()};

@@ -3,7 +3,9 @@
 #include <pty.h>
 #include <unistd.h>
 
+#include <array>
 #include <cstdio>
+#include <optional>
 
 #include "os/standard_error.h"
 #include "shim/process/process.h"
@@ -23,6 +25,22 @@ struct Gate {
   std::atomic<int> brief_borrowers;
   std::atomic<unsigned> brief_loans;  // ever begun
   std::atomic<int> range_closers;
+  // The descriptors of loans in a lull, plus 1. One is added and removed only while its loan counts as brief.
+  std::array<std::atomic<unsigned>, 256> spared;
+
+  void begin_brief_loan() {
+    ++brief_borrowers;
+    ++brief_loans;
+    while (range_closers != 0) pause_briefly();
+  }
+
+  std::optional<unsigned> lowest_spared(unsigned first, unsigned last) const {
+    std::optional<unsigned> lowest;
+    for (const unsigned entry : spared) {
+      if (entry > first && entry - 1 <= lowest.value_or(last)) lowest = entry - 1;
+    }
+    return lowest;
+  }
 };
 
 namespace {
@@ -71,27 +89,36 @@ long choose(int source, int target, Duplicate duplicate) {
   return result;
 }
 
+long close_around_spared(const Gate& gate, unsigned first, unsigned last, int flags) {
+  while (const std::optional<unsigned> spared = gate.lowest_spared(first, last)) {
+    const long result = *spared > first ? raw(SYS_close_range, first, *spared - 1, flags) : 0;
+    if (result != 0 || *spared == last) return result;
+    first = *spared + 1;
+  }
+  return raw(SYS_close_range, first, last, flags);
+}
+
 // It calls no library, whose own closes and opens would wait for it.
 long close_many(unsigned first, unsigned last, int flags) {
-  const auto close = [&] { return raw(SYS_close_range, first, last, flags); };
   Gate* gate = gate_among_threads();
-  if (gate == nullptr) return close();
+  if (gate == nullptr) return raw(SYS_close_range, first, last, flags);
   for (;; pause_briefly()) {
     const SignalsBlocked blocked;
     ++gate->range_closers;
     const bool is_clear = gate->brief_borrowers == 0;
-    const long result = is_clear ? close() : 0;
+    const long result = is_clear ? close_around_spared(*gate, first, last, flags) : 0;
     gate->wanted = !is_clear;
     --gate->range_closers;
     if (is_clear) return result;
   }
 }
 
-// A number that is open while the shim has none is the program's, and stays so until the program closes it.
+// A number that is open while the shim has only spared ones is the program's, and stays so until the program closes it.
 bool is_programs(Gate& gate, int descriptor) {
   for (int pauses = 1;; pause_briefly(), ++pauses) {
     const unsigned loans = gate.brief_loans;
     const bool was_clear = gate.brief_borrowers == 0;
+    if (gate.lowest_spared(descriptor, descriptor)) return false;
     const long flags = raw(SYS_fcntl, descriptor, F_GETFD);
     if (flags != FD_CLOEXEC || (was_clear && gate.brief_loans == loans)) return flags != -EBADF;
     if (pauses % kCourtesy == 0) gate.wanted = true;
@@ -115,16 +142,29 @@ DescriptorsBorrowed::DescriptorsBorrowed(Length length) : gate_(gate_among_threa
       break;
     }
   }
-  if (length == Length::Long) return;
-  ++gate_->brief_borrowers;
-  ++gate_->brief_loans;
-  while (gate_->range_closers != 0) pause_briefly();
+  if (length == Length::Brief) gate_->begin_brief_loan();
 }
 
 DescriptorsBorrowed::~DescriptorsBorrowed() {
   if (gate_ == nullptr) return;
   if (length_ == Length::Brief) --gate_->brief_borrowers;
   --gate_->borrowers;
+}
+
+DescriptorsBorrowed::Lull::Lull(const DescriptorsBorrowed& loan, int descriptor) : gate_(loan.gate_) {
+  if (gate_ == nullptr) return;
+  for (std::atomic<unsigned>& place : gate_->spared) {
+    if (unsigned none = 0; !place.compare_exchange_strong(none, descriptor + 1)) continue;
+    place_ = &place;
+    --gate_->brief_borrowers;
+    return;
+  }
+}
+
+DescriptorsBorrowed::Lull::~Lull() {
+  if (place_ == nullptr) return;
+  gate_->begin_brief_loan();
+  *place_ = 0;
 }
 
 void judge_standard_error() { os::rule_out_standard_error(STDERR_FILENO, raw<int, int, long>); }

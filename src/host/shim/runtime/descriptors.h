@@ -3,9 +3,13 @@
 // The shim's descriptors are in the program's table, under numbers that the program takes to be free. So
 // dup2 and the closing calls wait until the shim has closed them, and the shim opens none meanwhile.
 
+#include <atomic>
+
 #include "abi/marshal.h"
 
 namespace keyspan::shim {
+
+struct Gate;
 
 // Must outlive any descriptor that the shim opens for itself. No handler may run meanwhile.
 class DescriptorsBorrowed {
@@ -17,8 +21,21 @@ class DescriptorsBorrowed {
   DescriptorsBorrowed(const DescriptorsBorrowed&) = delete;
   ~DescriptorsBorrowed();
 
+  // For a wait that may be long, in a brief loan that has only this descriptor. Closing calls go ahead
+  // meanwhile, and leave that one open.
+  class Lull {
+   public:
+    Lull(const DescriptorsBorrowed& loan, int descriptor);
+    Lull(const Lull&) = delete;
+    ~Lull();
+
+   private:
+    Gate* gate_;
+    std::atomic<unsigned>* place_ = nullptr;
+  };
+
  private:
-  struct Gate* gate_;
+  Gate* gate_;
   Length length_;
 };
 
