@@ -225,7 +225,7 @@ class Caller final : public ShardClient {
     Time alarm = kNever;
     std::optional<Expiry> expiry;    // also times the calls that carry none
     std::optional<Invoke> expiring;  // as last sent, if it does
-    uint32_t setbacks = 0;  // expiries and ends of parking, which outdate a Ping
+    uint32_t setbacks = 0;           // expiries and ends of parking, which outdate a Ping
     std::optional<uint32_t> thread;  // if the page layer follows the call
     bool may_sleep = false;
     bool inert = false;  // a read or a look-up

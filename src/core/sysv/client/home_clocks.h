@@ -6,9 +6,9 @@
 
 namespace keyspan::sysv {
 
-// What a node knows of its homes' steady clocks. A notice was made before it was heard, so the home's clock has
-// since gained at least as much as the node's own. Delays only make these dates earlier, and wall clocks play no
-// part.
+// What a node knows of its homes' steady clocks. A notice was made before it was heard, so the home's clock
+// has since gained at least as much as the node's own. Delays only make these dates earlier, and wall clocks
+// play no part.
 class HomeClocks {
  public:
   HomeClocks(const Clock& clock, size_t shards) : clock_(clock), readings_(shards) {}

@@ -174,7 +174,7 @@ class MessageQueue final : public WaitingRoom {
   LastUse received_;
   std::map<SnapshotId, QueueCopy<Message>> copies_;
   uint64_t longest_text_ = 0;  // that anyone has tried to send
-  Moment crowded_at_;        // ever since, there has been room for that
+  Moment crowded_at_;          // ever since, there has been room for that
 };
 
 }  // namespace keyspan::sysv

@@ -153,7 +153,7 @@ void SemaphoreSet::offer(Ticket ticket, int error, const StepContext& context) {
   const bool peer = error == 0 && !chosen.call.may_be_parked && is_peer(ops, log);
   // The program acts on a firm offer before the home hears the claim, so no other lapse may cancel it.
   // A counted sleeper's offer is never firm, since a frozen node keeps it unanswered.
-  const bool is_certain = error == 0 && (log.empty() || peer) && !chosen.counted &&
+  const bool is_certain = error == 0 && (log.empty() || peer) && !chosen.counted && parked().empty() &&
                           !KS_BAD_LUCK_IN(context.step, "sysv: a semop's offer takes the long way");
   if (is_certain && has_just_spoken(chosen, context) && log.empty() && leaves_no_trace(ops)) {
     make_offer(chosen, Firmness::Firm, context);

@@ -46,7 +46,10 @@ void SemaphoreSet::answer(const Call& call, int64_t value, Bytes, const StepCont
     return stake != stakes_.end() && op.change != 0 && (op.change > 0 || stake->second.zeros > 0);
   };
   const bool woke = value == 0 && counted_ > 0 && std::ranges::any_of(ops_of(call), may_wake);
-  woke ? reply_as_waker(call, value, context) : context.reply(call, value);
+  // One post may have served both this and a parked sleeper, whose offer a stop can still take back.
+  const auto has_offer = [&](Ticket ticket) { return sleeper(ticket).has_offer(); };
+  const bool is_witness = !context.assured && std::ranges::any_of(parked(), has_offer);
+  woke || is_witness ? reply_as_waker(call, value, context) : context.reply(call, value);
 }
 
 void SemaphoreSet::apply_one(const Undo& undo, const StepContext& context) {
@@ -426,12 +429,14 @@ void SemaphoreSet::on_seen(Sleeper& sleeper, bool by_program) {
   if (!std::exchange(sleeper.counted, true)) ++counted_;
 }
 
-// Once nobody is parked, a sleeper with no offer is as it was before. One of a suspected node has kept its turns
-// only by being counted, so it stays so.
+// Once nobody is parked, a sleeper with no offer is as it was before. One of a suspected node has kept its
+// turns only by being counted, so it stays so.
 void SemaphoreSet::on_unparked(const StepContext& context) {
-  if (counted_ == 0 || std::ranges::any_of(sleepers(), [](const auto& each) { return each.second.call.may_be_parked; })) return;
+  if (counted_ == 0 || !parked().empty()) return;
   for (const auto& [ticket, each] : sleepers()) {
-    if (!each.counted || each.seen || each.stage != Stage::Asleep || context.suspects.contains(each.call.from)) continue;
+    if (!each.counted || each.seen || each.stage != Stage::Asleep ||
+        context.suspects.contains(each.call.from))
+      continue;
     sleeper(ticket).counted = false;
     --counted_;
   }

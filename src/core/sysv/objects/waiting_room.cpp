@@ -48,7 +48,9 @@ void WaitingRoom::update(const Origin& from, const Update& update, const StepCon
     case Update::Verb::Park:
     case Update::Verb::Unpark:
       asked.call.note_parking(update.verb);
-      return asked.call.may_be_parked ? void() : on_unparked(context);
+      if (asked.call.may_be_parked) return void(parked_.insert(ticket));
+      parked_.erase(ticket);
+      return on_unparked(context);
     case Update::Verb::Resume:
     case Update::Verb::Stored:
       return;
@@ -89,7 +91,8 @@ bool WaitingRoom::show_asleep(const Origin& from, const Ping& ping, const StepCo
   // A lapse would pass their offers on to this one, so their wakers must wait too.
   for (auto& [ticket, ahead] :
        std::ranges::subrange(sleepers_.begin(), sleepers_.upper_bound(found->second))) {
-    if (available(ahead, context) && are_rivals(ahead.call, sleeper(found->second).call)) on_seen(ahead, !ping.parks);
+    if (available(ahead, context) && are_rivals(ahead.call, sleeper(found->second).call))
+      on_seen(ahead, !ping.parks);
   }
   return true;
 }
@@ -118,9 +121,7 @@ std::vector<Ticket> WaitingRoom::tickets_of(const Origin& origin) const {
 
 std::vector<Origin> WaitingRoom::nodes_with_parked_calls() const {
   absl::btree_set<Origin> nodes;
-  for (const auto& [ticket, each] : sleepers_) {
-    if (each.call.may_be_parked) nodes.insert(each.call.from);
-  }
+  for (const Ticket ticket : parked_) nodes.insert(sleepers_.at(ticket).call.from);
   return {nodes.begin(), nodes.end()};
 }
 
@@ -235,8 +236,9 @@ SleeperStatus WaitingRoom::status_of(const Sleeper& sleeper, Awaited awaited, in
 Ticket WaitingRoom::add_sleeper(Call call, const StepContext& context) {
   const Ticket ticket = next_ticket();
   tickets_[{call.from, call.id}] = ticket;
+  if (call.may_be_parked) parked_.insert(ticket);
   sleepers_.emplace_hint(sleepers_.end(), ticket, Sleeper{std::move(call), context.now(), Stage::Asleep, {}});
-  sleeper(ticket).served_at = context.step.moment;
+  sleeper(ticket).served_at = Date::of(context.step);
   return ticket;
 }
 
@@ -254,7 +256,8 @@ void WaitingRoom::make_offer(Sleeper& sleeper, Firmness firmness, const StepCont
   sent.message = std::move(message);
   // A claim cannot be taken back. So a message is claimed only from a chain that has just been seen to work.
   if (firm || !sent.message.empty()) return context.tell(sleeper.call.from, sleeper.call.id, std::move(sent));
-  context.step.notify_early(sleeper.call.from, encode_notice({sleeper.call.id, std::move(sent), context.step.moment}));
+  context.step.notify_early(sleeper.call.from,
+                            encode_notice({sleeper.call.id, std::move(sent), context.step.moment}));
 }
 
 // After a longer time, one more hop costs little.
@@ -276,6 +279,7 @@ void WaitingRoom::probe(Sleeper& sleeper, const StepContext& context) {
 
 WaitingRoom::Sleeper WaitingRoom::remove_sleeper(Ticket ticket) {
   on_leave(ticket);
+  parked_.erase(ticket);
   Sleeper leaving = std::move(sleepers_.extract(ticket).mapped());
   tickets_.erase({leaving.call.from, leaving.call.id});
   return leaving;

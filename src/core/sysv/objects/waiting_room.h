@@ -34,7 +34,7 @@ class WaitingRoom {
   std::vector<Origin> nodes_with_parked_calls() const;
   void visit_calls(CallVisitor visit) const;
 
-  KS_FIELDS(sleepers_, tickets_, leaving_, changed_at_, last_ticket_)
+  KS_FIELDS(sleepers_, tickets_, leaving_, parked_, changed_at_, last_ticket_)
 
  protected:
   // A paused sleeper's node is frozen. One that is gone has been withdrawn, or its node expelled.
@@ -68,7 +68,7 @@ class WaitingRoom {
     std::optional<Moment> alive_at;  // its node's latest word, if it came when the sleeper was next in line
     std::optional<Moment> probed_at;
     Date served_at;            // by then it had arrived, and all that it is offered was there
-    bool was_woken = false;  // its offer has followed a change since it arrived
+    bool was_woken = false;    // its offer has followed a change since it arrived
     bool is_owed_time = true;  // it has not slept since it arrived or was passed over
 
     void pass_over() {
@@ -122,6 +122,7 @@ class WaitingRoom {
   const std::map<Ticket, Sleeper>& sleepers() const { return sleepers_; }
   const Sleeper* find_sleeper(const Origin& from, CallId call) const;
   const absl::btree_set<Ticket>& leaving() const { return leaving_; }  // some may have left
+  const absl::btree_set<Ticket>& parked() const { return parked_; }
   static bool available(const Sleeper& sleeper, const StepContext& context);
   static SleeperStatus status_of(const Sleeper& sleeper, Awaited awaited, int64_t which, int32_t last_pid);
 
@@ -164,6 +165,7 @@ class WaitingRoom {
   std::map<Ticket, Sleeper> sleepers_;
   absl::btree_map<std::pair<Origin, CallId>, Ticket> tickets_;
   absl::btree_set<Ticket> leaving_;  // interrupted
+  absl::btree_set<Ticket> parked_;  // whose calls may be
   Date changed_at_;
   Ticket last_ticket_ = 0;
 };

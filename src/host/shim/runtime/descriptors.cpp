@@ -113,7 +113,8 @@ long close_many(unsigned first, unsigned last, int flags) {
   }
 }
 
-// A number that is open while the shim has only spared ones is the program's, and stays so until the program closes it.
+// A number that is open while the shim has only spared ones is the program's, and stays so until the program
+// closes it.
 bool is_programs(Gate& gate, int descriptor) {
   for (int pauses = 1;; pause_briefly(), ++pauses) {
     const unsigned loans = gate.brief_loans;
