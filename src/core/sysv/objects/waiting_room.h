@@ -165,7 +165,7 @@ class WaitingRoom {
   std::map<Ticket, Sleeper> sleepers_;
   absl::btree_map<std::pair<Origin, CallId>, Ticket> tickets_;
   absl::btree_set<Ticket> leaving_;  // interrupted
-  absl::btree_set<Ticket> parked_;  // whose calls may be
+  absl::btree_set<Ticket> parked_;   // whose calls may be
   Date changed_at_;
   Ticket last_ticket_ = 0;
 };
