@@ -11,3 +11,8 @@ A model tester found this in [the fix for closed descriptors](closefrom-beside-s
 **Cost.** Two more system calls for each `shmat`. Beyond 256 attaches at once in one process, closes wait as before. So does `dup2`, as in 0.6.0.
 
 **Test.** `test_a_close_does_not_wait_for_another_threads_attach` in `clients.held_calls`.
+
+## An orphan waited for ever
+
+Another model tester found `orphan-hangs-in-close`. A program died while one thread was in `shmat` and another in `vfork`. The child shared the count of borrowers, which never fell, so it never left `close`.
+Such a child has its own descriptors and one thread, so it now waits for nobody. The test is `meddler orphan`.

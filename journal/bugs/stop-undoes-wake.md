@@ -24,7 +24,7 @@ This is narrowed, and the rest is open as `stop-undoes-wake`.
 
 With that look, 9 fresh runs of about 75,000 fail, against 7 of 21,600 before the fix. We read three kinds in them:
 
-- One `semop` posts to two semaphores, and a new call or a wait for zero on the other one returns. The expected failure shows this.
+- One `semop` posts to two semaphores, and a `GETVAL` or a wait for zero on the other one returns. The expected failure shows this.
   A sleeping take there now waits: beside a parked sleeper its offer is neither firm nor assured, and its answer is held while that one has an offer. A change to the dating of calls had brought one of the fixed seeds to this case.
 - A receiver's E2BIG shows that a message was sent.
 - Two sleepers stop together, and the second gets EINTR while the first one's offer is open.

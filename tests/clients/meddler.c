@@ -2,16 +2,19 @@
 // meddler first: new threads make their first calls beside such a thread.
 // meddler fresh: new processes make their first attaches beside such a thread.
 // meddler reopen, meddler each: the closing thread then opens a file; the second closes one by one.
+// meddler orphan: a child of vfork closes a file after its parent has died in an attach.
 // meddler lock: locks all memory while it has the view of an attachment that is gone.
 
 #include <err.h>
 #include <fcntl.h>
 #include <pthread.h>
+#include <sched.h>
 #include <signal.h>
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -125,14 +128,44 @@ static void lock_beside_an_old_view(int id) {
   if (waitpid(child, &status, 0) != child || status != 0) errx(1, "the child has failed");
 }
 
+static void* keep_attaching(void* id) {
+  while (shmdt(attach(*(int*)id)) == 0) continue;
+  return NULL;
+}
+
+static int close_as_orphan(void* ends) {
+  const pid_t parent = getppid();
+  alarm(20);
+  syscall(SYS_tkill, parent, SIGKILL);
+  usleep(5000);
+  return close(((int*)ends)[0]) != 0 || write(((int*)ends)[1], "", 1) != 1;
+}
+
+static void close_in_orphans(int id) {
+  static char stack[1 << 18];
+  for (int round = 0, ends[2]; round < 20; ++round) {
+    if (pipe2(ends, O_CLOEXEC) != 0) err(1, "pipe");
+    if (fork() == 0) {
+      for (int count = 0; count < 8; ++count) pthread_create(&(pthread_t){0}, NULL, keep_attaching, &id);
+      usleep(10000);
+      _exit(clone(close_as_orphan, stack + sizeof(stack), CLONE_VM | CLONE_VFORK | SIGCHLD, ends));
+    }
+    close(ends[1]);
+    if (read(ends[0], stack, 1) != 1) errx(1, "an orphan has not closed its file");
+    close(ends[0]);
+    wait(NULL);
+  }
+}
+
 int main(int count, char** words) {
-  if (count != 2) errx(2, "usage: meddler close|first|fresh|reopen|each|lock");
+  if (count != 2) errx(2, "usage: meddler close|first|fresh|reopen|each|orphan|lock");
   const int id = shmget(IPC_PRIVATE, kSize, 0600);
   if (strcmp(words[1], "close") == 0) attach_beside_closes(id);
   if (strcmp(words[1], "first") == 0) call_first_beside_closes();
   if (strcmp(words[1], "fresh") == 0) attach_first_beside_closes(id);
   if (strcmp(words[1], "reopen") == 0) attach_beside_reopening(id, NULL);
   if (strcmp(words[1], "each") == 0) attach_beside_reopening(id, words);
+  if (strcmp(words[1], "orphan") == 0) close_in_orphans(id);
   if (strcmp(words[1], "lock") == 0) lock_beside_an_old_view(id);
   return shmctl(id, IPC_RMID, NULL);
 }

@@ -330,7 +330,7 @@ def stop_an_attach(world, earlier):
     return during_cut == "D" and seen > earlier
 
 
-@pytest.mark.parametrize("case", ["close", "first", "fresh", "reopen", "each"])
+@pytest.mark.parametrize("case", ["close", "first", "fresh", "reopen", "each", "orphan"])
 def test_calls_outlast_a_thread_that_keeps_closing_every_descriptor(cluster, case):
     done = cluster.run(0, [HELD.with_name("meddler"), case], check=False)
     assert (done.returncode, done.stderr) == (0, "")

@@ -136,11 +136,11 @@ TEST_F(Withdrawal, ThatReceiverWaitsForNoOtherTypesOffer) {
 }
 
 // tests/known expects this to fail.
-TEST_F(Withdrawal, DISABLED_APostServesAParkedSleeperBeforeANewTakeOfAnotherSemaphore) {
+TEST_F(Withdrawal, DISABLED_APostServesAParkedSleeperBeforeAReadOfAnotherSemaphore) {
   const int32_t pair = make(c, Kind::Set, 2);
   Thread& first = parked(c.call(1, Operate{pair, {{0, -1, 0}}}));
   c.call(0, Operate{pair, {{0, +1, 0}, {1, +1, 0}}});
-  expect_no_contradiction(first, c.call(2, Operate{pair, {{1, -1, IPC_NOWAIT}}}));
+  expect_no_contradiction(first, c.call(2, control(Kind::Set, pair, GETVAL, 1)));
 }
 
 TEST_F(Withdrawal, APostServesAParkedSleeperOnOneSemaphoreWithThoseOnAnother) {

@@ -115,13 +115,15 @@ long close_many(unsigned first, unsigned last, int flags) {
 
 // A number that is open while the shim has only spared ones is the program's, and stays so until the program
 // closes it.
+// A child of vfork shares the gate but not the descriptors, and the parent's borrowers may be dead.
 bool is_programs(Gate& gate, int descriptor) {
   for (int pauses = 1;; pause_briefly(), ++pauses) {
     const unsigned loans = gate.brief_loans;
     const bool was_clear = gate.brief_borrowers == 0;
-    if (gate.lowest_spared(descriptor, descriptor)) return false;
+    if (gate.lowest_spared(descriptor, descriptor)) return is_single_threaded();
     const long flags = raw(SYS_fcntl, descriptor, F_GETFD);
     if (flags != FD_CLOEXEC || (was_clear && gate.brief_loans == loans)) return flags != -EBADF;
+    if (is_single_threaded()) return true;
     if (pauses % kCourtesy == 0) gate.wanted = true;
   }
 }
