@@ -881,3 +881,4 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A receiver took messages that it could not store](bugs/inbox-page-loses-messages.md)
 - [A process died of SIGBUS before it was told why](bugs/sigbus-outruns-its-line.md)
 - [A sleeper that was offered a turn lost the lock, and took the page](bugs/chosen-loser-takes-right.md)
+- [A sleeper that was stopped in a cut took a later message](bugs/stopped-sleeper-takes-later.md)
