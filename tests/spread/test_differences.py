@@ -35,3 +35,29 @@ def test_roots_worker_keeps_its_landlock_rules(cluster, folder):
         def forbid_folders(): assert libc.syscall(446, libc.syscall(444, (1 << 7).to_bytes(8, "little"), 8, 0), 0) == 0
         wait(start("say(libc.mkdir(b'made', 0))", forbid_folders))
     """)
+
+
+@known("spread-stand-in-shows")
+def test_a_workers_new_session_is_seen(cluster, folder):
+    agree(cluster, folder, """
+        pid = start_ready("os.setsid(); ready(); pause()")
+        say(os.getpgid(pid) == pid, os.getsid(pid) == pid); os.kill(pid, SIGKILL); wait(pid)
+    """)
+
+
+@known("spread-old-group-kills")
+def test_a_worker_with_only_fast_pipes_leaves_its_group(cluster, folder):
+    agree(cluster, folder, """
+        if not (leader := os.fork()): pause()
+        os.setpgid(leader, 0)
+        pid = start_ready("os.setsid(); ready(); sigwait([SIGRTMIN])", lambda: os.setpgid(0, leader))
+        os.killpg(leader, SIGKILL); wait(leader); libc.kill(pid, SIGRTMIN); say(wait(pid))
+    """, "--fast-pipes")
+
+
+@known("spread-file-lacks-calls")
+def test_a_read_of_a_terminal_times_out(cluster, folder):
+    agree(cluster, folder, """
+        keys, terminal = os.openpty(); os.dup2(terminal, 0); os.system("stty -icanon min 0 time 0")
+        wait(start("alarm(2); say(os.read(0, 1))"))
+    """)
