@@ -32,6 +32,15 @@ These are from 32 idle cores of an AMD EPYC guest, with the two builds taking tu
 
 Starting 900 workers on 150 nodes took 2.5 to 4.0 s before, and 2.6 to 2.7 s after. The cost is four busy cores while one worker writes without pause.
 
+## Since every call is made on the real file
+These had three cores of the same guest at a load of 47, with three runs of each. They were not repeated on 32 idle cores, so they cannot be compared with the table above.
+
+| µs for 40 bytes | ac823c20 | With the [look for dying writers](../bugs/spread-dead-holders-write-lands-late.md) |
+|---|---|---|
+| to a shared log | 227 to 238 | 230 to 274 |
+| to a pipe | 203 to 214 | 237 to 252 |
+| to its own file | 26 to 27 | 23 to 25 |
+
 ## What is left
 On one core, where nothing polls, a write to the log takes 125 to 150 µs. So the rest is work and not waiting. About half of a pipe's write is in the two agents, and no function stands out.
 A connection from the runner straight to the stand-in would save that half, but needs its own port and key. On a real network the round trip would hide the gain.
