@@ -18,3 +18,15 @@ A model tester found this in 0.6.0.
 | Hold the pages in ascending order | It only chases a reader that streams. |
 | Stop new transfers in the shim and the tracer | They do not see every call that pins. |
 | Copy pinned pages as they are, once all else is still | It needs a new kind of save, and a mistake there would give a wrong snapshot. |
+
+## The gate held a read that had pinned pages
+
+**Found by** CI: the test with 16 buffers once failed every try. About one try in five had always failed, and the retries had hidden that.
+
+**Cause.** At a buffer's first page, only the thread's last page shows that it holds something. The gate did not know that page for a thread's first fault. It also forgot it if the same fault came twice.
+
+**Fix.** The gate keeps two pages for each thread, and passes a first fault that comes in the first quarter of its time.
+
+**Test.** With 256 buffers the old gate could not save at all. Now 16 snapshots of 16 passed at the gate's first try, with either count.
+
+**Wrong guess.** We first let every fault pass for a moment. That made 9 tries of 24 fail, probably since it began new reads.

@@ -21,3 +21,8 @@ Three of the four had only run into a time limit that was meant to end a hang. T
 I first guessed that the holder had been on the crashed node. Crashing the leader again and again showed the failure twice in 41 crashes. In the one that I traced, only the observer had died, and the next round asked just as the shard failed over.
 
 Such a round now goes on to the check of a death, which it used to skip, so the test is stricter. It then passed through 24 crashes of the leader.
+
+## The whole suite on a third of the cores
+
+Three such runs failed seven tests in all. Two were bugs: [a lost line](sigbus-outruns-its-line.md), and a loser's right to write. `cli.recovery` found no pair of chains to lose, and now waits for its shards to come to rest; that cause is inferred.
+These failed once each and were not traced: a head that never moved in `test_patterns_in_bad_weather`, a proof that was not made in `proofs.misses`, a voter that outlived a shutdown in `cli.late_stops`, and a killed sleeper that left its message in `clients.ends`. A node that was suspected for lack of a core would explain the last two.

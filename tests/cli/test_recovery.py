@@ -5,6 +5,7 @@ import signal
 
 import pytest
 from support import *
+from test_leaving import await_rest
 
 NODES = 6
 
@@ -138,6 +139,7 @@ def test_accept_loss_also_takes_shards_that_are_lost_while_it_waits():
         return cluster.ask_agent(0, "status")["shards"]
 
     with LocalCluster(NODES) as cluster:
+        await_rest(cluster, NODES)
         cluster.run(0, [*PERL, "msgget($_, IPC_CREAT | 0600) for 1..300"])
         chains = {frozenset(holders(each)) for each in objects(cluster, 0)}
         pairs = itertools.combinations([chain for chain in chains if 0 not in chain], 2)

@@ -31,7 +31,7 @@ while (1) {
 DIGEST = f"use Digest::MD5 'md5_hex'; shmread(shmget(1, 0, 0), $all, 0, {LOADERS * PART}) or die; print md5_hex $all"
 
 
-@pytest.mark.parametrize("buffers", [1, 16])
+@pytest.mark.parametrize("buffers", [1, 16, 256])
 def test_a_job_that_reads_directly_without_pause_is_saved(tmp_path, buffers):
     with LocalCluster(3) as cluster, tempfile.NamedTemporaryFile(dir="/var/tmp") as traces:
         traces.write(os.urandom(PART))

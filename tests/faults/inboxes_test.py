@@ -14,7 +14,7 @@ queue = libc.msgget({key}, 0)
 print(flush=True)
 sys.stdin.readline()
 size = libc.msgrcv(queue, inbox, 8192, 0, {flags})
-print(size if size >= 0 else -ctypes.get_errno())
+print(size if size >= 0 else -ctypes.get_errno(), flush=True)
 """
 NOWAIT = 0o4000
 LOST = BUSY * 8

@@ -32,12 +32,16 @@ def python(program):
 def lose_busy_page(cluster, restart=True):
     beat = f"w = attach(0o1000)\nw[{BUSY}] = 1\nprint(flush=True)\nwhile True: w[{BUSY}] += 1"
 
+    def whole_report():
+        pages = status_from(cluster, 0)["pages"]
+        return not pages["silent_shards"] and pages
+
     def crash_writer():
         """A crash just after a save loses nothing."""
         cluster.start(3, python(beat), stdout=subprocess.PIPE).stdout.readline()
         cluster.drill("crash", 3)
         wait_for("the expulsion", lambda: is_whole(cluster, range(3)))
-        lost = status_from(cluster, 0)["pages"]["lost"]
+        lost = wait_for("every shard's report", whole_report)["lost"]
         if restart or not lost:
             cluster.drill("restart", 3)
             wait_for("the repair", lambda: status_from(cluster, 3) and is_whole(cluster, range(4)))

@@ -25,9 +25,16 @@ class TransferGate {
   Time next_deadline() const;
 
  private:
+  // The last two pages that a thread has asked for.
+  struct Trail {
+    std::optional<pages::PageIndex> previous;
+    std::optional<pages::PageIndex> last;
+  };
+
   struct Closed {
+    Time trusts_until;
     Time until;
-    absl::flat_hash_map<uint32_t, pages::PageIndex> last_admitted;  // by thread
+    absl::flat_hash_map<uint32_t, Trail> trails;  // by thread
   };
 
   const Wiring& wiring_;
