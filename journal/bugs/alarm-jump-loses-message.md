@@ -61,6 +61,8 @@ One such program on the plain kernel lost 12 of 12,000 at the same time, with al
 
 **Test.** `test_a_timer_that_fires_after_the_answer_is_put_off_and_no_other_signal` holds the thread in another signal's handler until the timer has fired.
 
+A model tester read two races here, which no test shows. A handler with `SA_RESETHAND` is now restored before its timer is set, and a setting that another thread has just made is put back.
+
 **Cost.** `signal` makes two more system calls. A static program's repeating timer costs a visit when it meets a returning call. A raw `rt_sigaction` shows the added flag.
 
 ## What is left

@@ -12,4 +12,4 @@ A model tester found this in [the fix for stopped sleepers](stopped-sleeper-is-c
 
 **What failed.** `Twin.ParkingChangesNothing` then parked a call on the strength of a showing that had just been forgotten. A call that has been unparked meanwhile now asks its home again.
 
-**Tests.** `Withdrawal.SleepersCanBePassedOverAgainOnceNoneIsParked` and `Withdrawal.ASleeperThatWasCountedStaysSoAfterItIsParked`.
+**Tests.** `test_a_dead_sleeper_is_passed_over_though_it_was_once_frozen`, `Withdrawal.SleepersCanBePassedOverAgainOnceNoneIsParked` and `Withdrawal.ASleeperThatWasCountedStaysSoAfterItIsParked`.

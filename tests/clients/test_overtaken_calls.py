@@ -1,13 +1,15 @@
 """Timers, signals and deaths that come while a call is on a slow path."""
 
 import contextlib
+import os
 import signal
+import subprocess
 import time
 from pathlib import Path
 
 import pytest
 from localcluster import BIN, eventually
-from support import configured, state
+from support import configured, program_of, state
 from test_ends import VICTIM, World, taking, world  # noqa: F401 (a fixture)
 from test_held_calls import cut_off_in
 from weather import Weather
@@ -67,7 +69,7 @@ def signal_on_the_way(world, kind, number, lead=None):
         take, give, left = f"msgsnd({id}, 1, 8192)", f"msgrcv({id}) - 8192", f"queued({id}) - 1"
         world.observer(f"{take}, {take}")
     world.victim(f"leave_on({int(signal.SIGUSR1)})")
-    with sending_late(world, 60):
+    with sending_late(world, 60 if lead is None else 300):
         for _ in range(3):  # so that its node expects calls to be slow
             world.victim(f"{give}, {take}")
         if lead is not None:
@@ -176,9 +178,20 @@ def test_a_call_does_not_wait_for_a_timer_that_was_set_anew(world, timer):
 @pytest.mark.parametrize("way, expected", [("held", "1\n"), ("mixed", "2\n")])
 def test_a_timer_that_fires_after_the_answer_is_put_off_and_no_other_signal(world, linking, way, expected):
     counter = world.set(0)
-    with sending_late(world, 40):
-        for timer in "alarm", "posix":
-            assert world.machines.run(VICTIM, [f"{CALLER}{linking}", way, timer, counter, 0]).stdout == expected
+    for timer in "alarm", "posix":
+        runner = world.machines.start(VICTIM, [f"{CALLER}{linking}", way, timer, counter, 0], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        assert runner.stdout.readline() == "calling\n"
+        pid = program_of(runner)
+        world.machines.drill("cut", VICTIM)
+        try:
+            runner.stdin.close()
+            eventually(lambda: Path(f"/proc/{pid}/syscall").read_text().startswith("16 "))  # ioctl
+            world.machines.ask_agent(VICTIM, "activity")
+            time.sleep(0.05)  # so that the timer is put off for as long as it can be
+            os.kill(pid, signal.SIGUSR1)
+        finally:
+            world.machines.drill("heal")
+        assert (runner.stdout.read(), runner.wait()) == (expected, 0)
 
 
 def test_a_guarded_handler_reads_back_with_its_own_flags(world):
@@ -204,4 +217,4 @@ def test_a_sleeper_that_was_stopped_in_a_cut_takes_nothing_later(world, kind):
 @pytest.mark.parametrize("kind, number", [("value", signal.SIGKILL), ("room", signal.SIGUSR1)])
 def test_a_signalled_call_leaves_what_comes_later_though_its_clock_is_ahead(tmp_path, monkeypatch, kind, number):
     with own_clocks(tmp_path, monkeypatch) as world:
-        signal_on_the_way(world, kind, number, lead=0.1)
+        signal_on_the_way(world, kind, number, lead=0.5)

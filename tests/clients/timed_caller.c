@@ -68,11 +68,9 @@ static void post_with_signal(int id) {
   struct sigaction action = {.sa_handler = outlast_timer};
   sigaddset(&action.sa_mask, SIGALRM);
   sigaction(SIGUSR1, &action, NULL);
-  int ready[2];
-  if (pipe(ready) != 0) exit(2);
-  if (fork() == 0) _exit(read(ready[0], &id, 1) != 1 || usleep(15000) != 0 || kill(getppid(), SIGUSR1) != 0);
-  call('p', 0x7fff0000);
-  if (write(ready[1], &id, 1) != 1) exit(2);
+  puts("calling");
+  fflush(stdout);
+  while (getchar() != EOF) continue;
   if (call('p', id) == 0 && !raises) returned = 1;
   for (int turn = 0; turn < 5000 && returned < 2; ++turn) usleep(1000);
 }

@@ -8,7 +8,8 @@ import time
 
 import pytest
 from localcluster import BIN, LocalCluster, eventually
-from stage import PROGRAMS, answers, stage
+from stage import PROGRAMS, answers, heavy, stage
+from support import comes_true, configured
 from test_ends import VICTIM
 
 
@@ -94,3 +95,21 @@ def test_a_stop_comes_too_late_for_a_sleeper_that_is_known_to_be_served():
     done = subprocess.run([BIN.parent / "test/sysv_test", "--gtest_also_run_disabled_tests",
                            "--gtest_filter=Withdrawal.DISABLED_APostServesAParkedSleeper*"], timeout=60)
     assert done.returncode == 0
+
+
+@heavy
+def test_a_dead_sleeper_is_passed_over_though_it_was_once_frozen(tmp_path):
+    def change(by):
+        return ["perl", "-e", f"semop(semget(1, 1, 01600), pack 's3', 0, {by}, 0) or die"]
+
+    with configured(tmp_path, 4, "lease_ms = 10000\n") as cluster:
+        sleeper = cluster.start(3, change(-1))
+        eventually(lambda: "perl" in cluster.keyspan("blocked").stdout)
+        for fault, frozen in ("blackout", True), ("heal", False):
+            cluster.drill(fault)
+            eventually(lambda: cluster.ask_agent(3, "status")["frozen"] == frozen, 60)
+        if comes_true(lambda: sleeper.poll() is not None, 3):
+            raise RuntimeError("the sleeper has ended")
+        cluster.drill("crash", 3)
+        post = cluster.start(0, change(1))
+        assert comes_true(lambda: post.poll() == 0, 5)

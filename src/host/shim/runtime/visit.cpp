@@ -162,8 +162,9 @@ void leave(std::optional<long> result, char* const* environment) {
 
 extern "C" [[noreturn]] void keyspan_visit(Visit& visit) {
   if (visit.moment == Visit::Moment::Timer) {
-    const bool is_put_off = put_off_timer(visit.timer);
-    if (!is_put_off) put_back(visit.timer);
+    Seat* seat = own_seat();
+    const bool is_put_off = seat != nullptr && can_put_off_timer(visit.timer);
+    is_put_off ? put_off_timer(*seat, visit.timer) : put_back(visit.timer);
     leave(is_put_off ? 1 : 0);
   }
   // Any other visit may wait for other nodes. A call that may sleep sees to the program's signals itself.

@@ -89,14 +89,12 @@ bool has_just_taken_effect(const ucontext_t& context) {
   Seat* seat = touches_own_code(context.uc_mcontext.gregs[REG_RIP], 1) && !may_have_own_filter() ? own_seat()
                                                                                                  : nullptr;
   if (seat == nullptr) return false;
-  if (has_just_taken_effect(context) && is_filled_in(signal, *info) && programs::is_from_timer(*info)) {
+  if (has_just_taken_effect(context) && is_filled_in(signal, *info) && can_put_off_timer(*info)) {
     // The timer may fire again before this guard returns, and must then find the thread where it is now.
-    const SignalSet handlers_mask = block(signal_bit(signal));
-    if (put_off_timer(*info)) {
-      undo_reset(signal, guard);
-      return true;
-    }
-    change_mask(SIG_SETMASK, handlers_mask);
+    block(signal_bit(signal));
+    undo_reset(signal, guard);
+    put_off_timer(*seat, *info);
+    return true;
   }
   if ((signal_bit(signal) & kForProcessorTime) == 0) ++seat->handlers_run;
   return false;

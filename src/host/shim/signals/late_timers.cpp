@@ -37,22 +37,34 @@ std::optional<int64_t> time_left(int32_t id) {
                       : time_left<itimerspec>(SYS_timer_gettime, id);
 }
 
+int32_t timer_of(const siginfo_t& info) { return info.si_code == SI_TIMER ? info.si_timerid : kAlarm; }
+
+// A setting that another thread has just made replaces the late one.
+template <class Setting, class Set>
+void set_unless_set(const Setting& late, Set set) {
+  Setting found{};
+  set(&late, &found);
+  if (in_nanoseconds(found.it_value) != 0) set(&found, nullptr);
+}
+
 }  // namespace
 
-bool put_off_timer(const siginfo_t& info) {
-  Seat* seat = programs::is_from_timer(info) && !may_have_own_filter() ? own_seat() : nullptr;
-  const int32_t id = info.si_code == SI_TIMER ? info.si_timerid : kAlarm;
-  if (seat == nullptr || time_left(id) != 0) return false;  // one that repeats would lose its phase
+// One that repeats would lose its phase.
+bool can_put_off_timer(const siginfo_t& info) {
+  return programs::is_from_timer(info) && !may_have_own_filter() && time_left(timer_of(info)) == 0;
+}
+
+void put_off_timer(Seat& seat, const siginfo_t& info) {
+  const int32_t id = timer_of(info);
   // On Linux the call might have returned at once, and left the program all the time until the signal.
-  const int64_t respite = std::clamp(seat->slot->head_start, kMillisecond, 50 * kMillisecond);
+  const int64_t respite = std::clamp(seat.slot->head_start, kMillisecond, 50 * kMillisecond);
   const itimerval alarm{.it_value = {0, respite / kMicrosecond}};
   const itimerspec other{.it_value = {0, respite}};
-  seat->late_timer_earliest = now() + respite - 2 * kMicrosecond;  // an alarm is rounded, twice
-  id == kAlarm ? raw(SYS_setitimer, ITIMER_REAL, &alarm, nullptr)
-               : raw(SYS_timer_settime, id, 0, &other, nullptr);
-  seat->late_timer = id;
-  seat->late_timer_due = now() + respite;
-  return true;
+  seat.late_timer_earliest = now() + respite - 2 * kMicrosecond;  // an alarm is rounded, twice
+  id == kAlarm ? set_unless_set(alarm, [](auto to, auto old) { raw(SYS_setitimer, ITIMER_REAL, to, old); })
+               : set_unless_set(other, [id](auto to, auto old) { raw(SYS_timer_settime, id, 0, to, old); });
+  seat.late_timer = id;
+  seat.late_timer_due = now() + respite;
 }
 
 std::optional<bool> await_late_timer(Seat& seat) {

@@ -14,9 +14,11 @@
 
 namespace keyspan::shim {
 
-// For a signal that the thread has taken, and now blocks. True if it will come again, and must not be handled
-// now.
-bool put_off_timer(const siginfo_t& info);
+// For a signal that the thread has taken.
+bool can_put_off_timer(const siginfo_t& info);
+
+// Then this makes it come again, so it must not be handled now. The thread must block it.
+void put_off_timer(Seat& seat, const siginfo_t& info);
 
 // Before a call, or a series of them could put a timer off for ever. Sleeps until the timer that was put off
 // has fired, if it is still set. Empty if not, and otherwise whether a handler has run.
