@@ -13,3 +13,5 @@ On loopback, 20 steps of `fd3d.f` then took 2.8 s in place of 0.5, and `gain.c` 
 It was not kept, since it would withdraw all that the manual says of fast writes. So a fix is possible, and that choice is open.
 
 **Test.** `test_a_loop_that_another_process_cuts_short_writes_what_is_claimed` in `proofs.claims` is expected to fail. It shows the wrong claim, and does not crash a node.
+
+**After the work on handlers.** [That fix](ended-loop-risks-pages.md#a-fix-that-is-built-but-not-merged) does not reach this bug. The filter could hold `ptrace` and `process_vm_writev` until the target's rights are back, but only for a writer inside Keyspan, and not for `/proc/PID/mem`. That was not built.

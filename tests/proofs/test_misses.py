@@ -2,7 +2,7 @@
 
 import pytest
 from kernel_builds import WIDEST, build
-from localcluster import BareKernel, LocalCluster
+from localcluster import BareKernel, LocalCluster, run_checked
 
 STEPS = 3
 PAGES = 1501 * 700 * 4 // 4096  # in each array
@@ -41,6 +41,19 @@ def test_a_bound_that_the_kernel_may_change_proves_nothing(cluster, tmp_path):
         pytest.skip("this kernel has no asynchronous reads")
     assert status == 0
     assert misses(cluster) - before >= PAGES
+
+
+def test_a_slow_fill_is_proven_again_when_its_unused_rights_have_gone_back(cluster, tmp_path):
+    source = """#include <sys/shm.h>
+    int main(void) {
+      volatile char* pages = shmat(shmget(IPC_PRIVATE, 4096 * 4096, 0600), 0, 0);
+      for (long page = 0; page < 4096; ++page)
+        for (long lap = 0; lap < 600000; ++lap) pages[page * 4096] = 1;
+    }"""
+    run_checked(["gcc", "-O2", "-x", "c", "-", "-o", tmp_path / "filler"], input=source)
+    before = misses(cluster)
+    cluster.run(0, [tmp_path / "filler"])
+    assert misses(cluster) - before < 4096 / 8
 
 
 def test_a_read_proves_nothing(cluster, tmp_path):
