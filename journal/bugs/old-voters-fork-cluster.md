@@ -7,16 +7,17 @@ We found this while [letting the listed machines retire](../decisions/founding-a
 **Cause.** A recovery took any log for the newest that its voter had written.
 
 **Fix.** The log now holds its own file's birth time, which no call can set. If the two differ, the file is a copy. A copy still takes part in elections, but counts as lost when a recovery asks whether most logs survive.
-Each change of voters writes a new file, so a log with other voters shows even if it is written over the present one.
+Each change of voters and each admission writes a new file, so an older log shows even if it is written over the present one.
+The first version forgot admissions. A model tester forked a cluster that had only grown, with `cp -a backup/. data` (`restore-in-place-forks`).
 
 An exception for recoveries that hear a surviving member was dropped on paper. The winner would write its copy out as an original, and that member's restart would then let it start an empty cluster.
 
-**Tests.** tests/cli/test_backups.py. All three failed without the fix.
+**Tests.** tests/cli/test_backups.py. Each failed without its part of the fix.
 
-**Cost.** Council log format 2, which 0.6.0 refuses. A change of voters rewrites the log, of about 1 MB at most. After half or more of the voters' folders are restored or moved to another file system at once, the council waits for `keyspan recover force-council`, even with no cut.
+**Cost.** Council log format 2, which 0.6.0 refuses. A change of voters or an admission rewrites the log, of about 1 MB at most. After half or more of the voters' folders are restored or moved to another file system at once, the council waits for `keyspan recover force-council`, even with no cut.
 
 ## What is left
 
-A snapshot of a disk or of a file system brings the birth time back too. Logs of format 1 have none, nor do some file systems. `test_retired_voters_whose_disks_are_rolled_back_start_no_second_cluster` shows the first case, and is expected to fail.
+A snapshot of a disk or of a file system brings the birth time back too. Logs of format 1 have none, nor do some file systems. The new file follows an admission by one write to disk, so a copy in place also passes if most voters crashed just then. `test_retired_voters_whose_disks_are_rolled_back_start_no_second_cluster` shows the first case, and is expected to fail.
 
 **No fix is possible for that** while a restart needs no operator. The voters have exactly the disks that a power cut at the time of the snapshot would have left, and behind the cut they hear exactly the same. They must start in that case, so they start in this one.

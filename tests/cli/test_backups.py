@@ -61,6 +61,17 @@ def test_retired_voters_start_no_second_cluster_from_copies(folder, in_place):
         assert "File exists" in cluster.run(0, CREATE, check=False).stderr
 
 
+def test_copies_from_before_the_cluster_grew_start_no_second_one(folder):
+    with LocalCluster(len(LISTED)) as cluster:
+        back_up(cluster, folder)
+        cluster.keyspan("grow")
+        await_rest(cluster, len(LISTED) + 1)
+        cluster.drill("cut", "0,1,2")
+        for node in LISTED:
+            cluster.drill("crash", node)
+        restore_and_await_refusal(cluster, folder, in_place=True)
+
+
 def test_an_operator_can_start_a_cluster_from_copies(folder):
     with LocalCluster(len(LISTED)) as cluster:
         back_up(cluster, folder)

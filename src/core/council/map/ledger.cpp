@@ -35,7 +35,10 @@ bool Ledger::catch_up(Raft& raft, Time now) {
     replace(applied_ == 0 ? State() : decode_committed<State>(log.snapshot().state));
   }
   if (applied_ == raft.commit()) return was_reset;
+  const Incarnation last_admitted = map().last_incarnation;
   while (applied_ < raft.commit()) apply_entry(log.at(++applied_), now);
+  // A recovery waits only for the members that its log names.
+  if (map().last_incarnation != last_admitted) raft.outdate_copies();
   if (log.is_long()) raft.compact(applied_, encode(state_));
   return true;
 }

@@ -57,6 +57,7 @@ class Raft {
   Index commit() const { return commit_; }
   uint64_t resets() const { return resets_; }  // counts the times that a snapshot replaced the log
   void compact(Index index, Bytes state) { log_.compact(index, std::move(state)); }
+  void outdate_copies() { log_.outdate_copies(); }
   Term term() const { return term_; }
   bool follows(const Address& leader) const { return role_ == Role::Follower && leader_ == leader; }
 

@@ -79,8 +79,7 @@ void RaftLog::append(Entry entry) {
   entry_bytes_ += entry.change.size();
   if (!entries_.emplace_back(std::move(entry)).voters) return;
   update_electorate();
-  must_replace_ =
-      true;  // so that a log with other voters shows as a copy, even if it is written over this one
+  outdate_copies();
 }
 
 void RaftLog::truncate_after(Index index) {

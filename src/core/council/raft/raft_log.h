@@ -28,6 +28,9 @@ class RaftLog {
   // Inherited from a backup or the like, so it may lack any number of entries that its voter acknowledged.
   bool is_copy() const { return is_copy_; }
 
+  // Stores it afresh, so that any older log shows as a copy, even if it is written over this one.
+  void outdate_copies() { must_replace_ = true; }
+
   const Snapshot& snapshot() const { return snapshot_; }
   const Lineage& lineage() const { return snapshot_.at.lineage; }
   Index first() const { return snapshot_.at.index; }
