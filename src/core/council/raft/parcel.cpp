@@ -8,8 +8,8 @@
 namespace keyspan::council {
 namespace {
 
-constexpr size_t kPiece = kMaxDatagram - 100;  // fits even on a detour
-constexpr uint32_t kPiecesPerBeat = 24;
+constexpr size_t kPiece = 400;  // even on a detour, it fits IPv4's least MTU of 576
+constexpr uint32_t kPiecesPerBeat = 64;
 
 }  // namespace
 

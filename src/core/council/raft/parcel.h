@@ -1,6 +1,6 @@
 #pragma once
 
-// A large Append, cut up for a voter that no connection reaches. The pieces go round and round until the
+// An Append, cut up for a voter that only small datagrams reach. The pieces go round and round until the
 // voter has the entries, so a lost one needs no receipt.
 
 #include <absl/container/btree_map.h>

@@ -164,7 +164,7 @@ void Raft::lead() {
   const bool is_overdue = now - delivered_at_ > (lacks_connections() ? kBeat : kPiecesAfter);
   for (auto& [node, peer] : peers_) {
     context_.post.send(peer.address, append_after(node, std::max(peer.resume, log_.first())));
-    if (is_overdue && peer.frames_unanswered > 0 && now - peer.heard_at <= kElectionTimeout)
+    if (is_overdue && peer.matched < log_.last() && now - peer.heard_at <= kElectionTimeout)
       send_pieces(node, peer);
   }
 }

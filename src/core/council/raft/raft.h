@@ -116,7 +116,7 @@ class Raft {
     bool needs_snapshot = false;
     Time resend_at;
     int frames_unanswered = 0;
-    std::optional<OutParcel> parcel;  // in place of those
+    std::optional<OutParcel> parcel;  // once a commit is overdue
     uint64_t round = 0;
     uint64_t first_round = 0;  // the first to begin after it took up this log
     Time heard_at;

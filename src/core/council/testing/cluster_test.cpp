@@ -180,7 +180,7 @@ void TestCluster::carry(int from, const Address& to, const Bytes& bytes, bool da
   machines[from].bytes_sent += bytes.size();
   const int target = static_cast<int>(to.ip - address(0).ip);
   if (target == deaf_to_maps && carries_news(bytes)) return;
-  if ((from == narrow || target == narrow) && bytes.size() > 1500) return;
+  if ((from == narrow || target == narrow) && bytes.size() > narrow_bytes) return;
   if (!datagram && walls.contains({from, target})) return;
   if (cuts.contains({from, target}) || draw(100) < loss_percent) return;
   const bool faulty = datagram && loss_percent > 0;

@@ -116,8 +116,9 @@ class TestCluster {
   std::vector<Machine> machines;
   std::set<std::pair<int, int>> cuts;   // from, to
   std::set<std::pair<int, int>> walls;  // the same, but datagrams pass
-  std::optional<int> narrow;            // a machine whose port drops packets of over 1,500 bytes
+  std::optional<int> narrow;            // a machine whose port drops packets of over `narrow_bytes`
   std::optional<int> deaf_to_maps;      // a machine that keeps its lease, but gets no news
+  size_t narrow_bytes = 1500;
   int loss_percent = 0;
   Duration jitter = 1ms;
   Duration copy_time = 20ms;

@@ -238,6 +238,20 @@ TEST_P(Council, AVoterThatNoConnectionAtAllReachesStillCounts) {
   }
 }
 
+TEST_P(Council, AVoterThatOnlySmallPacketsReachStillCounts) {
+  // The first makes a suspicion that fits one datagram.
+  for (const Settings& settings : {Settings{.object_shards = 16, .page_shards = 16}, kManyShards}) {
+    TestCluster& cluster = boot({.nodes = 6, .settings = settings});
+    const int victim = (cluster.leader() + 2) % 3;
+    const NodeId dead = cluster.agent(victim).id;
+    cluster.narrow = (cluster.leader() + 1) % 3;
+    cluster.narrow_bytes = 500;
+    cluster.crash(victim);
+    const ClusterMap& map = cluster.agent(5).map();
+    EXPECT_TRUE(cluster.run_until([&] { return map.find(dead)->incarnation == kNoIncarnation; }));
+  }
+}
+
 TEST_P(Council, TheOnlyListedMachineServesOnThoughItIsToldToForgetItself) {
   TestCluster& cluster = boot({.nodes = 3, .voters = 1});
   cluster.agent(1).participant->forget(cluster.agent(0).id);
