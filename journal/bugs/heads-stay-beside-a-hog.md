@@ -12,3 +12,6 @@ Runs passed when the hog had filled only some nodes.
 **Tests.** `test_heads_reach_a_node_where_a_memory_hog_is_stopped` in `tests/faults/heads_test.py`, which timed out before. Every run of `play_rounds` in `patterns_test.py` waits for a move again.
 
 **Cost.** None. A node that has less than 4 MB of that room still takes no head.
+
+**Seen again, and not explained.** With three copies of the patterns test beside a hog on three cores, two of the three runs that ended saw no head move in 90 s. The logs of one show no suspicion.
+A head moves only for a caller that leads by a margin in two windows of 400 ms running, so starved callers may never qualify. That is by reading.

@@ -14,10 +14,10 @@ An exception for recoveries that hear a surviving member was dropped on paper. T
 
 **Tests.** tests/cli/test_backups.py. Each failed without its part of the fix.
 
-**Cost.** Council log format 2, which 0.6.0 refuses. A change of voters or an admission rewrites the log, of about 1 MB at most. After half or more of the voters' folders are restored or moved to another file system at once, the council waits for `keyspan recover force-council`, even with no cut.
+**Cost.** Council log format 2, which 0.6.0 refuses. A change of voters or an admission rewrites the log, of about 1 MB at most. After half or more of the voters' folders are restored or moved to another file system at once, the council waits for `keyspan recover force-council`, even with no cut. Empty folders count with the copies, and a running cluster is frozen meanwhile, where 0.6.0 resumed. That is the known issue `copied-log-freezes-running-cluster`.
 
 ## What is left
 
-A snapshot of a disk or of a file system brings the birth time back too. Logs of format 1 have none, nor do some file systems. The new file follows an admission by one write to disk, so a copy in place also passes if most voters crashed just then. `test_retired_voters_whose_disks_are_rolled_back_start_no_second_cluster` shows the first case, and is expected to fail.
+A snapshot of a disk or of a file system brings the birth time back too, as does a hard link that is moved back. Logs of format 1 have none, nor do some file systems. The new file follows an admission by one write to disk, so a copy in place also passes if most voters crashed just then. `test_retired_voters_whose_disks_are_rolled_back_start_no_second_cluster` shows the first case, and is expected to fail.
 
 **No fix is possible for that** while a restart needs no operator. The voters have exactly the disks that a power cut at the time of the snapshot would have left, and behind the cut they hear exactly the same. They must start in that case, so they start in this one.

@@ -2,7 +2,7 @@
 
 import pytest
 from cuts_test import others
-from firewalls_test import address, block_tcp, block_texts, unblock_tcp
+from firewalls_test import address, block_tcp, block_full_datagrams, unblock_tcp
 from random_test import play
 from recording import FIRST_SET_KEY, PATIENCE, ask
 
@@ -34,7 +34,7 @@ def one_queue_and_an_outsider(scenario):
 
 def test_a_node_receives_only_small_datagrams(scenario):
     run, victim, packets = one_queue_and_an_outsider(scenario)
-    run.isolate(victim, lambda: (block_tcp(run, packets), block_texts(run, packets)), kind="deafen")
+    run.isolate(victim, lambda: (block_tcp(run, packets), block_full_datagrams(run, packets)), kind="deafen")
     unblock_tcp(run)
     run.rejoin(victim)
     run.verdict(killed=[victim], lost_pages=0)

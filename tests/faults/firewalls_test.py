@@ -20,8 +20,7 @@ def block_tcp(run, packets):
     run_checked([*inside(run.cluster, "nft"), f"table ip wall {{ chain in {{ {chain} }}; }}"])
 
 
-def block_texts(run, packets):
-    """Drops full datagrams too."""
+def block_full_datagrams(run, packets):
     run_checked([*inside(run.cluster, "nft"), f"add rule ip wall in {packets} udp length > 1300 drop"])
 
 
@@ -58,9 +57,9 @@ def test_a_node_that_can_dial_but_not_be_dialled_is_the_one_to_go(make_cluster):
                if queue["chain"][0] == leader["name"] and "node4" not in queue["chain"])
     host, port = leader["address"].split(":")
     block_tcp(SimpleNamespace(cluster=cluster), f"ip daddr {host} tcp dport {port}")
-    block_texts(SimpleNamespace(cluster=cluster), f"ip daddr {host}")
-    # The message gets through in small datagrams, so its sender stays for longer than it takes to expel a node.
-    cluster.run(4, ["perl", "-e", f"msgsnd msgget({key}, 0), pack('q a6000', 1), 0 or die $!; sleep 22"], timeout=120)
+    # No piece of the text passes in a data packet either, so the send waits for the dispute's end.
+    run_checked([*inside(cluster, "nft"), f"add rule ip wall in ip daddr {host} udp length > 400 @th,64,8 2 drop"])
+    cluster.run(4, ["perl", "-e", f"msgsnd msgget({key}, 0), pack('q a6000', 1), 0 or die $!"], timeout=120)
 
 
 def send_large_messages(cluster, node):
@@ -83,7 +82,7 @@ def test_a_node_hears_of_its_expulsion_though_new_connections_are_dropped(scenar
     assert all(idler.stdout.readline() for idler in idlers)
     packets = f"ip daddr {address(run, 3)}" if where == "one_node" else ""
     block_tcp(run, f"{packets} tcp flags == syn")
-    block_texts(run, packets)
+    block_full_datagrams(run, packets)
     for node in (3, 4):
         send_large_messages(run.cluster, node)
     write_long_runs(run.cluster, 4)

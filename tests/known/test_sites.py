@@ -45,6 +45,22 @@ def test_retired_voters_whose_disks_are_rolled_back_start_no_second_cluster():
 
 
 @heavy
+@known("copied-log-freezes-running-cluster")
+def test_a_running_cluster_goes_on_after_its_voters_restart_with_copied_logs():
+    with LocalCluster(6) as cluster:
+        await_rest(cluster, 6)
+        for agent in [agent_pid(cluster, node) for node in range(3)]:
+            os.kill(agent, signal.SIGSTOP)  # together, so that no seat passes on
+        for node in range(3):
+            cluster.drill("crash", node)
+        for node in range(3):
+            original = cluster.directory / f"node{node}/data/council.log"
+            Path(shutil.copy(original, original.with_name("copy"))).replace(original)
+            cluster.drill("restart", node)
+        assert comes_true(lambda: cluster.ask_agent(0, "status")["serving"], 20)
+
+
+@heavy
 @known("last-listed-crash-freezes")
 def test_programs_go_on_after_the_last_listed_machine_has_crashed_too():
     with LocalCluster(6) as cluster:
