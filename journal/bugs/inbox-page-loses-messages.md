@@ -21,3 +21,5 @@ The agent takes a page without changing it by a `process_vm_writev` from a null 
 If a signal comes in that time, the node keeps an unused right to write the page until its next save, as for a store that a handler jumps out of.
 
 **What is left.** Another node can take the page between the claim and the store, and crash with it. That is the last round trip of `dead-receiver-takes-message`.
+
+A model tester then showed the wait of rival receivers on a cluster. It is open, as `lost-inbox-stalls-queue`. We kept the fix, since a lost message is worse. Declining the offer after a short wait, as a frozen node does, is untried.

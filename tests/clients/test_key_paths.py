@@ -105,6 +105,15 @@ def test_a_file_that_only_another_machine_has_gives_a_key_before_that_one_asks(c
     assert has_key(cluster, 1, f"/dev/shm/early-{key}")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: ftok-finds-removed-file")
+def test_a_removed_file_has_no_key_though_another_machine_used_its_own(cluster, key):
+    path = f"/dev/shm/left-{key}"
+    cluster.run(0, ["touch", path])
+    has_key(cluster, 0, path)
+    cluster.run(1, ["rm", "-f", path])
+    assert not has_key(cluster, 1, path)
+
+
 def descend(key):
     return f"for ('/dev/shm/deep-{key}', ('a' x 200) x 23) {{ mkdir; chdir $_ or die }}"
 

@@ -642,6 +642,14 @@ def test_glob_finds_the_name_of_another_machine(cluster, name, tmp_path, linking
     assert cluster.run(1, [tmp_path / "glob", f"/dev/shm/sem.{name[1:]}*"], check=False).returncode == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: listing-blocks-semaphore-name")
+def test_a_listing_leaves_no_link_behind_once_the_name_is_unlinked(cluster, name):
+    answers(cluster, 0, f"open:{name}:cx:0600:1")
+    cluster.run(1, ["ls", "/dev/shm"])
+    cluster.run(0, ["rm", f"/dev/shm/sem.{name[1:]}"])
+    assert cluster.run(1, ["test", "-L", f"/dev/shm/sem.{name[1:]}"], check=False).returncode == 1
+
+
 def test_a_restored_segment_is_its_makers_unless_that_machine_is_gone(key, name, tmp_path):
     actions = [f"attach:{key}", f"memory:{name}", "mutex"]
     with LocalCluster(nodes=3) as cluster:

@@ -3,6 +3,7 @@
 import errno
 import subprocess
 
+import pytest
 from loss_test import BUSY, lose_busy_page, python
 from recording import ask, is_whole, members, run_checked, status_from, wait_for
 from weather import inside
@@ -44,7 +45,9 @@ def test_a_receive_into_a_lost_page_leaves_its_message(make_cluster):
     assert receive(cluster, key, LOST) == -errno.ENOMSG
 
 
-def test_a_receive_that_waits_for_one_page_holds_up_no_other(make_cluster):
+@pytest.fixture
+def stuck(make_cluster):
+    """A receiver on node 0, whose buffer ends in the page of a node that has crashed and may return."""
     cluster = make_cluster(nodes=4, config="[pages]\nlost_wait_ms = 600000")
     key = queue_apart_from(cluster, 3)
     lose_busy_page(cluster, restart=False)
@@ -52,6 +55,18 @@ def test_a_receive_that_waits_for_one_page_holds_up_no_other(make_cluster):
     receiver = cluster.start(0, python(RECEIVE.format(offset=LOST - 32, key=key, flags=0)), stdin=subprocess.DEVNULL,
                              stdout=subprocess.PIPE)
     receiver.stdout.readline()
+    return cluster, key, receiver
+
+
+@pytest.mark.xfail(strict=False, raises=subprocess.TimeoutExpired, reason="known issue: lost-inbox-stalls-queue")
+def test_a_receive_that_waits_for_its_page_holds_up_no_other_receiver(stuck):
+    cluster, key, _ = stuck
+    send(cluster, key)
+    cluster.run(1, python(RECEIVE.format(offset=0, key=key, flags=NOWAIT)), input="", timeout=10)
+
+
+def test_a_receive_that_waits_for_one_page_holds_up_no_other(stuck):
+    cluster, _, receiver = stuck
     for value in range(5):
         cluster.run(1, python(f"attach()[{BUSY - 100}] = {value}"), timeout=60)
     assert receiver.poll() is None

@@ -1,0 +1,11 @@
+# `ftok` found a file that had been removed
+
+This is open. A model tester found it in [the fix for files that only the master has](key-file-only-on-master.md), and no release has it.
+
+**How it shows.** An earlier run left its key file on node 0. The next run, on node 1, removes that path and polls `ftok` until its server has made the file. It gets a key at once.
+
+**Cause.** `rm` removes only its own machine's file, and `ftok` now asks the machine that used the path before.
+
+**Why the fix stays.** Without it, workers on other machines silently shared the key -1, which is worse and more common.
+
+**Test.** The expected failure in tests/clients/test_key_paths.py.
