@@ -883,3 +883,5 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A sleeper that was offered a turn lost the lock, and took the page](bugs/chosen-loser-takes-right.md)
 - [A sleeper that was stopped in a cut took a later message](bugs/stopped-sleeper-takes-later.md)
 - [A slow fill waited for every page](bugs/slow-fill-loses-proof.md)
+- [`ftok` found a file that had been removed](bugs/ftok-finds-removed-file.md)
+- [A listing's link outlived its semaphore](bugs/listing-blocks-semaphore-name.md)
