@@ -18,3 +18,4 @@ That was first rejected because a program can stall such a write for ever. So an
 A write beyond a user's 256 stalled ones, or with no thread to make it, used to count as failed. It now waits its turn. No test stalls so many.
 
 **Tests.** `test_a_handler_that_jumps_loses_no_message` in `clients.receivers`, and `test_a_handler_that_jumps_finds_all_of_a_large_output` in `clients.held_calls`, which covers `GETALL` and buffers in segments.
+`test_a_handler_that_jumps_finds_a_large_output_in_secret_memory` is expected to fail.

@@ -3,6 +3,7 @@
 //   jump      a handler that jumps out of msgrcv finds each message that was taken in the buffer
 //   large     the same for a message that one ioctl cannot carry, and all or none of GETALL's values
 //   shared    the same, with the buffer in a segment's untouched pages
+//   secret    the same, with the buffer in memory that no other process can write
 //   cancel    a thread that is cancelled in msgrcv has taken nothing, and in msgsnd has sent nothing
 //   nested    a handler's calls change neither the arguments nor the output of the call that it interrupts
 //   fork      the child of a handler returns from the interrupted call too
@@ -23,12 +24,14 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/fsuid.h>
+#include <sys/mman.h>
 #include <sys/msg.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/time.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -117,6 +120,15 @@ static void large(void) {
 
 static void shared(void) {
   jump_with(shmat(shmget(IPC_PRIVATE, kLargeRounds * sizeof(struct Large), 0600), NULL, 0));
+}
+
+static void secret(void) {
+  const size_t size = kLargeRounds * sizeof(struct Large);
+  const int file = syscall(SYS_memfd_secret, 0);
+  if (file < 0 || ftruncate(file, size) != 0) exit(3);
+  struct Large* buffers = mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+  if (buffers == MAP_FAILED) exit(3);
+  jump_with(buffers);
 }
 
 static _Atomic long queued;  // by the calls that have returned
@@ -277,7 +289,8 @@ int main(int argc, char** words) {
   } kCases[] = {{"jump", jump},       {"nested", nested},   {"fork", fork_in_handler},
                 {"context", context}, {"pending", pending}, {"group", group},
                 {"jail", jail},       {"place", place},     {"large", large},
-                {"shared", shared},   {"cancel", cancel},   {"socket", time_a_socket}};
+                {"shared", shared},   {"cancel", cancel},   {"socket", time_a_socket},
+                {"secret", secret}};
   set = semget(IPC_PRIVATE, 2, 0600);
   for (size_t i = 0; argc == 2 && i < sizeof kCases / sizeof *kCases; ++i) {
     if (strcmp(words[1], kCases[i].name) != 0) continue;

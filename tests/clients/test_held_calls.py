@@ -52,6 +52,14 @@ def test_a_handler_that_jumps_finds_all_of_a_large_output(roomy, case, linking):
     assert (done.returncode, done.stdout, done.stderr) == (0, "", "")
 
 
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="known issue: jump-loses-large-message")
+def test_a_handler_that_jumps_finds_a_large_output_in_secret_memory(roomy):
+    done = roomy.run(0, [HELD, "secret"], check=False, timeout=100)
+    if done.returncode == 3:
+        pytest.skip("memfd_secret gives no memory")
+    assert done.returncode == 0, done.stdout
+
+
 def await_hold(puppet):
     """Until its thread has been woken, and the kernel keeps it all the same."""
     eventually(lambda: state(puppet.host_pid) == "D", patience=5, pause=0.001, what="the hold")

@@ -129,14 +129,14 @@ def test_a_counted_sleeper_takes_nothing_after_its_handler(world):
 
 
 @contextlib.contextmanager
-def own_clocks(folder, monkeypatch):
+def own_clocks(folder, monkeypatch, kind=World):
     """A world in which each agent adds the file `clock` of its own folder to its wall clock."""
     monkeypatch.setenv("LD_PRELOAD", str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))))
     for name, value in ("TIMESTAMP_FILE", "clock"), ("NO_CACHE", "1"), ("DONT_FAKE_MONOTONIC", "1"):
         monkeypatch.setenv(f"FAKETIME_{name}", value)
     with configured(folder, 4, "lease_ms = 60000\n") as cluster:
         monkeypatch.delenv("LD_PRELOAD")
-        yield World(cluster, folder)
+        yield kind(cluster, folder)
 
 
 def test_a_jump_of_the_clocks_gives_a_dead_sleeper_nothing(tmp_path, monkeypatch):

@@ -8,27 +8,39 @@ import time
 
 import pytest
 from localcluster import BIN, LocalCluster, eventually
-from stage import PROGRAMS, answers, heavy, stage
+from stage import PROGRAMS, Stage, answers, heavy, stage
 from support import comes_true, configured
 from test_ends import VICTIM
+from test_overtaken_calls import own_clocks
 
 
 def test_receivers_that_block_during_a_failover_keep_their_order(tmp_path):
     for _ in range(3):
         with stage(tmp_path) as world:
-            queue = world.queue(lambda chain: chain[0] == VICTIM)
-            receivers = [world.spawn(node) for node in (0, 1, 2) * 2]
-            world.machines.drill("crash", VICTIM)
-            for receiver in receivers:
-                receiver.begin(f"msgrcv({queue})")
-                receiver.await_call()
-                time.sleep(0.02)
-            for receiver in receivers:
-                world.settle(receiver)
-            sizes = list(range(len(receivers)))
-            for size in sizes:
-                world.observer(f"msgsnd({queue}, size={size})")
-            assert [receiver.result() for receiver in receivers] == sizes
+            block_during_failover(world)
+
+
+def block_during_failover(world):
+    queue = world.queue(lambda chain: chain[0] == VICTIM)
+    receivers = [world.spawn(node) for node in (0, 1, 2) * 2]
+    world.machines.drill("crash", VICTIM)
+    for receiver in receivers:
+        receiver.begin(f"msgrcv({queue})")
+        receiver.await_call()
+        time.sleep(0.02)
+    for receiver in receivers:
+        world.settle(receiver)
+    sizes = list(range(len(receivers)))
+    for size in sizes:
+        world.observer(f"msgsnd({queue}, size={size})")
+    assert [receiver.result() for receiver in receivers] == sizes
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="known issue: move-reorders-sleepers")
+def test_receivers_keep_their_order_in_a_failover_though_a_clock_is_ahead(tmp_path, monkeypatch):
+    with own_clocks(tmp_path, monkeypatch, Stage) as world:
+        (world.machines.directory / "node0/clock").write_text("+9\n")
+        block_during_failover(world)
 
 
 def test_a_call_waits_on_a_minority_that_has_both_copies(tmp_path):
