@@ -23,3 +23,5 @@ If a signal comes in that time, the node keeps an unused right to write the page
 **What is left.** Another node can take the page between the claim and the store, and crash with it. That is the last round trip of `dead-receiver-takes-message`.
 
 A model tester then showed the wait of rival receivers on a cluster. It is open, as `lost-inbox-stalls-queue`. We kept the fix, since a lost message is worse. Declining the offer after a short wait, as a frozen node does, is untried.
+
+The same tester found that alarms of 0.2 to 3 ms with jumping handlers let such receivers move 20 messages, where the controls moved 1,400. Before the fix they were fast, and lost one in a hundred. Each signal during the fetch probably withdraws its offer, and so cancels the later ones. No test covers that.

@@ -201,6 +201,7 @@ def test_a_guarded_handler_reads_back_with_its_own_flags(world):
 @pytest.mark.parametrize("kind", ["message", "value"])
 def test_a_sleeper_that_was_stopped_in_a_cut_takes_nothing_later(world, kind):
     take, give, left = taking(world, kind)
+    world.victim(f"libc.signal({int(signal.SIGUSR1)}, libc.getuid)")
     world.victim.begin(take)
     world.settle(world.victim)
     world.machines.drill("cut", VICTIM)
@@ -212,6 +213,9 @@ def test_a_sleeper_that_was_stopped_in_a_cut_takes_nothing_later(world, kind):
         world.machines.drill("heal")
     world.victim.await_stop()
     assert world.observer(left) == 0
+    world.victim.signal(signal.SIGUSR1)
+    world.victim.signal(signal.SIGCONT)
+    assert world.victim.result() == "EINTR"
 
 
 @pytest.mark.parametrize("kind, number", [("value", signal.SIGKILL), ("room", signal.SIGUSR1)])

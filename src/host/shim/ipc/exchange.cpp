@@ -79,14 +79,18 @@ void Exchange::note_due_handler(SignalSet own_mask) {
   handled_ |= intent_.began != 0 && is_handler_due(program_mask | kForProcessorTime);
 }
 
+void Exchange::note_run_handlers() {
+  const Seat* seat = own_seat();
+  handled_ |= seat != nullptr && seat->handlers_run != handlers_run_;
+}
+
 // Among threads, a blocked signal would go to another. So there the handler runs, and its guard tells.
 bool Exchange::read(uintptr_t address, void* to, size_t size) {
   const bool blocks =
       visit_ == nullptr && (lacks_listing() || (touches_segment(address, size) && is_single_threaded()));
   if (!blocks) {
     const bool is_read = OwnMemory().read(address, to, size);
-    const Seat* seat = visit_ == nullptr && touches_segment(address, size) ? own_seat() : nullptr;
-    handled_ |= seat != nullptr && seat->handlers_run != handlers_run_;
+    if (visit_ == nullptr && touches_segment(address, size)) note_run_handlers();
     return is_read;
   }
   const SignalsBlocked blocked{SignalsBlocked::OnlyHandled()};
@@ -154,7 +158,8 @@ std::optional<long> Exchange::on_answer(long result, const Output& output) {
     case programs::kNoSlot:
       give_up_slot();
       [[fallthrough]];
-    case programs::kResubmit:
+    case programs::kResubmit:  // the thread may have been stopped on its way here, for any time
+      if (visit_ == nullptr) note_run_handlers();
       return std::nullopt;
     case programs::kHandleFirst:
       handled_ = true;

@@ -43,6 +43,7 @@ class Exchange {
 
  private:
   Seat* begin();
+  void note_run_handlers();
   bool prepare();
   void note_due_handler(SignalSet own_mask);
   std::optional<long> submit(Seat& seat, programs::Frame frame, programs::Output output);
