@@ -885,3 +885,6 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A slow fill waited for every page](bugs/slow-fill-loses-proof.md)
 - [`ftok` found a file that had been removed](bugs/ftok-finds-removed-file.md)
 - [A listing's link outlived its semaphore](bugs/listing-blocks-semaphore-name.md)
+- [Calls that block during a move can lose their order](bugs/move-reorders-sleepers.md)
+- [A loop of `mprotect` kept another thread from its pages](bugs/sibling-mprotect-starves-thread.md)
+- [A stopped sleeper slept on after its handler](bugs/stopped-sleeper-misses-signal.md)
