@@ -15,7 +15,7 @@ Until the end shows, nobody can tell a fatal signal from one that has not yet be
 A build with [no proofs at all](steered-loop-risks-pages.md) passes that case. It also showed that the case at first failed for the wrong reason: it counted the pages that the loop had really written.
 
 ## A fix that is built, but not merged
-The branch `s3-pages-tripwires` puts the shim's guard before every handler, those of faults too. The guard stores to a page for its signal. Before the agent uses a proof, it write-protects the pages of the handlers that make any call, and of the crash handler.
+The branch `tripwires` puts the shim's guard before every handler, those of faults too. The guard stores to a page for its signal. Before the agent uses a proof, it write-protects the pages of the handlers that make any call, and of the crash handler.
 The store then waits until the process's rights are back. That needs no system call in the handler, and a handler that only counts ticks costs nothing. If such a handler has no guard, there is no proof.
 
 Four crash tests, dynamic and static, fail on 0.6.0 and pass there. A static program with gfortran's handler loses its proofs: 20 steps of `fd3d.f` took 2.5 s in place of 0.3.
