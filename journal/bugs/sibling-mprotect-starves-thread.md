@@ -8,4 +8,4 @@ This is open. A model tester found it, and 0.6.0 has it too.
 
 **Untried.** After a few refusals, the real request could wait for the lock.
 
-**Test.** The heavy expected failure in tests/known/test_late_answers.py.
+**Test.** The heavy expected failure in tests/known/test_late_answers.py. It passed both of its runs, so it does not yet show what the tester's C program does.

@@ -56,3 +56,19 @@ The same comparison, with 5ca1fc8c and `--repeats 1`. The host was noisier: 0.6.
 | transpose | 3.76, 3.79, 4.33 | 3.55, 4.70, 4.12 |
 | pipeline | 6.44, 6.36, 7.32 | 6.92, 8.70, 7.83 |
 | `stencil3d-zero` | 6.35, 7.13, 6.03 | 5.86, 6.61, 5.50 |
+
+## With steady dates, judged timers and waits behind parked sleepers
+
+The same comparison, with 3b467c42. The three rows of messages, the farm and the pipeline are slower in every run than in all of 0.6.0's. No fix was timed by itself.
+
+| | 0.6.0 | 3b467c42 |
+|---|---|---|
+| `semop`, p50 in µs | 120, 151, 139 | 133, 147, 138 |
+| `msgsnd` | 130, 148, 133 | 150, 150, 158 |
+| `msgrcv` | 117, 134, 119 | 179, 177, 188 |
+| a message to a blocked receiver | 449, 389, 518 | 618, 598, 782 |
+| table, times the kernel | 1.49, 1.51, 1.49 | 1.45, 1.39, 1.55 |
+| task farm | 1.82, 1.82, 1.67 | 2.16, 1.99, 1.93 |
+| transpose | 3.47, 3.58, 4.53 | 4.24, 3.86, 3.95 |
+| pipeline | 6.58, 6.24, 6.61 | 7.35, 6.94, 6.95 |
+| `stencil3d-zero` | 5.43, 6.18, 6.01 | 6.55, 6.15, 5.94 |
