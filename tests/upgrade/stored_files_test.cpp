@@ -1,7 +1,7 @@
 // The files of earlier releases open whole. 0.1.0's and 0.2.0's clusters lost a voter. 0.3.0's cluster of
 // four lost a voter, was rebooted, and was forced on without two voters. 0.4.0's was rebooted and lost a
-// voter, and 0.5.0's drained one. The figures below are from their configurations and their last `keyspan
-// status`.
+// voter, 0.5.0's drained one, and 0.6.0's had just started. The figures below are from their configurations
+// and their last `keyspan status`.
 
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
@@ -182,6 +182,21 @@ TEST_F(LogOf050, GivesItsSettingsAndTheMapThatItsWriterShowed) {
                           "node3 d6cc617d9c26405d 127.1.0.103:7460  #4 pids 13000+4000 heads 1025 of 2049"));
 }
 
+struct LogOf060 : StoredLog {
+  LogOf060() : StoredLog("0.6.0") {}
+};
+
+TEST_F(LogOf060, GivesItsSettingsAndTheMapThatItsWriterShowed) {
+  EXPECT_EQ(state_.map.settings.lease, 2500ms);
+  EXPECT_TRUE(state_.map.settings.limits == (Limits{.semmni = 777}));
+  EXPECT_EQ(state_.map.version, 4U);
+  EXPECT_THAT(members(),
+              ElementsAre("node0 c7e6bdfa3ac91194 127.1.0.100:7460  #2 pids 38000+37000 heads 768 of 1536",
+                          "node1 b6075a5fdea7adfd 127.1.0.101:7460  #1 pids 1000+37000 heads 768 of 1536",
+                          "node2 d94c1a219f3e7098 127.1.0.102:7460  #3 pids 75000+37000 heads 768 of 1536",
+                          "node3 c81122dad70128b2 127.1.0.103:7460  #4 pids 112000+37000 heads 768 of 1536"));
+}
+
 TEST(StoredKey, GivesItsSecret) {
   const auto hmac = [](const char* release) {
     const auto secret =
@@ -193,6 +208,7 @@ TEST(StoredKey, GivesItsSecret) {
   EXPECT_EQ(hmac("0.3.0"), "9936682449d6977193f07c516a9c325ca48ef320e965a68690fc62ca60922017");
   EXPECT_EQ(hmac("0.4.0"), "ced87c91a394ea839151bf2e71a8ecd9a120eedb686c962be8ea965959b3229c");
   EXPECT_EQ(hmac("0.5.0"), "892dcff5c716a03c78be7166056e7f272ee33770dd928807da2093cc380eb32a");
+  EXPECT_EQ(hmac("0.6.0"), "f28b823c1d468a851af3d22e97bc1154dd3704a64058a181defeb11c65d855a2");
 }
 
 // The changelog's upgrade step. Returns the new file.

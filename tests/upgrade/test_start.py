@@ -11,8 +11,11 @@ NODES = range(4)
 VOTERS = range(3)
 
 
-@pytest.mark.parametrize("release, stored_map_version", [("0.1.0", 11), ("0.3.0", 8589934599), ("0.4.0", 14), ("0.5.0", 12)])
-def test_a_cluster_starts_from_the_files_of(tmp_path, release, stored_map_version):
+@pytest.mark.parametrize(
+    "release, stored_map_version, pids",
+    [("0.1.0", 11, 4000), ("0.3.0", 8589934599, 4000), ("0.4.0", 14, 4000), ("0.5.0", 12, 4000), ("0.6.0", 4, 37000)],
+)
+def test_a_cluster_starts_from_the_files_of(tmp_path, release, stored_map_version, pids):
     with tarfile.open(Path(__file__).with_name(f"{release}.tar.xz")) as archive:
         for name in ("council.log", "cluster.key"):
             (tmp_path / name).write_bytes(archive.extractfile(name).read())
@@ -29,4 +32,4 @@ def test_a_cluster_starts_from_the_files_of(tmp_path, release, stored_map_versio
         cluster.run(3, ["ipcrm", "-q", queue])
         # A log that counted as wiped, or was read only in part, would give a lower version.
         assert cluster.status()["map_version"] > stored_map_version
-        assert {node["pid_count"] for node in cluster.status()["nodes"] if node["state"] == "up"} == {4000}
+        assert {node["pid_count"] for node in cluster.status()["nodes"] if node["state"] == "up"} == {pids}
