@@ -596,15 +596,20 @@ def test_a_spread_workers_segment_is_that_of_the_node_where_it_runs(cluster, key
 
 @pytest.fixture(scope="module")
 def left_held():
-    """A cluster in which a machine that has gone held the semaphores /a and /b."""
+    """A cluster in which a machine that has gone held the semaphores /a, /b and /c."""
     with LocalCluster(nodes=3) as cluster:
-        answers(cluster, 2, "open:/a:c:0600:1", "try", "open:/b:c:0600:1", "try")
+        answers(cluster, 2, "open:/a:c:0600:1", "try", "open:/b:c:0600:1", "try", "open:/c:c:0600:1", "try")
         cluster.drill("crash", 2)
         yield cluster
 
 
 def test_a_semaphore_that_a_dead_machine_left_held_earns_a_message(left_held):
     assert "remove this file under `keyspan run`: /dev/shm/sem.a" in left_held.run(0, [USER, "open:/a:-"]).stderr
+
+
+def test_a_listing_does_not_hide_that_message(left_held):
+    left_held.run(1, ["find", "/dev/shm", "-type", "f", "-delete"])
+    assert "remove this file under `keyspan run`: /dev/shm/sem.c" in left_held.run(1, [USER, "open:/c:-"]).stderr
 
 
 def test_a_clean_up_by_pattern_frees_a_semaphore_that_a_dead_machine_left_held(left_held):
@@ -642,12 +647,46 @@ def test_glob_finds_the_name_of_another_machine(cluster, name, tmp_path, linking
     assert cluster.run(1, [tmp_path / "glob", f"/dev/shm/sem.{name[1:]}*"], check=False).returncode == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: listing-blocks-semaphore-name")
+def has_link(cluster, node, name):
+    return cluster.run(node, ["test", "-L", f"/dev/shm/sem.{name[1:]}"], check=False).returncode == 0
+
+
 def test_a_listing_leaves_no_link_behind_once_the_name_is_unlinked(cluster, name):
     answers(cluster, 0, f"open:{name}:cx:0600:1")
     cluster.run(1, ["ls", "/dev/shm"])
     cluster.run(0, ["rm", f"/dev/shm/sem.{name[1:]}"])
-    assert cluster.run(1, ["test", "-L", f"/dev/shm/sem.{name[1:]}"], check=False).returncode == 1
+    assert not has_link(cluster, 1, name)
+    assert answers(cluster, 1, f"open:{name}:cx:0600:1", program=STATIC) == ["0"]
+
+
+def test_an_unlink_spares_a_file_that_has_replaced_a_listings_link(cluster, name):
+    answers(cluster, 0, f"open:{name}:cx:0600:1")
+    for node in (1, 2):
+        cluster.run(node, ["ls", "/dev/shm"])
+    assert answers(cluster, 1, "KEYSPAN_LOCKS=local", USER, f"open:{name}:cx:0600:7", program="env") == ["0"]
+    assert answers(cluster, 0, f"unlink:{name}") == ["0"]
+    assert not has_link(cluster, 2, name)
+    assert answers(cluster, 1, f"open:{name}:-", "value", program=STATIC) == ["0", "7"]
+
+
+def test_a_listing_that_races_with_unlinks_leaves_no_link(cluster, name, tmp_path):
+    script = f"echo; until [ -e {tmp_path}/over ]; do : /dev/shm/*; done"
+    lister = cluster.start(1, ["sh", "-c", script], stdout=subprocess.PIPE)
+    lister.stdout.readline()
+    try:
+        answers(cluster, 0, *(step for n in range(300) for step in (f"open:{name}-{n}:cx:0600:1", f"unlink:{name}-{n}")))
+    finally:
+        (tmp_path / "over").touch()
+        lister.communicate(timeout=60)
+    assert f"sem.{name[1:]}-" not in cluster.run(1, ["ls", "/dev/shm"]).stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: listing-blocks-semaphore-name")
+def test_a_listing_leaves_no_link_behind_once_the_key_space_is_removed(cluster, key, name):
+    for node, command in enumerate([[USER, f"open:{name}:cx:0600:1"], ["ls", "/dev/shm"]]):
+        cluster.keyspan("run", "--node", node, "--space", f"listed-{key}", "--", *command)
+    cluster.keyspan("space", "remove", f"listed-{key}")
+    assert not has_link(cluster, 1, name)
 
 
 def test_a_restored_segment_is_its_makers_unless_that_machine_is_gone(key, name, tmp_path):

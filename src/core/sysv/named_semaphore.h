@@ -7,8 +7,13 @@ namespace keyspan::sysv {
 // A flag of shmget, which stays in the mode. Listings leave such a segment out, so ipcrm does not find it.
 inline constexpr int kNamedSemaphore = 1 << 24;
 
-// A command of shmctl, for such a segment: IPC_RMID, except that only the first succeeds.
+// A command of shmctl, for such a segment: IPC_RMID, except that only the first succeeds. It gives
+// kWasListed in place of 0 if anyone has got its name, and so may have made a link for it.
 inline constexpr int kUnlinkSemaphore = 0x6b73;
+inline constexpr int kWasListed = 1;
+
+// The text of such a link, which the segment's id follows.
+inline constexpr char kListedLink[] = "listed by keyspan for ";
 
 // The size in a shmget with that flag has the semaphore's first value above this many bits.
 inline constexpr int kFirstValueShift = 32;

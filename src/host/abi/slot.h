@@ -73,6 +73,7 @@ enum class Op : uint32_t {
   Device,     // flags: a device; value, size: its mount's two ids. See abi/device_table.h; the result is the
               // user
   FindFile,   // id: a pid of the node to ask; the data is a real path. ENOENT if nothing is there
+  Unlist,     // id: a named semaphore; the data is its name. Removes the links that listings have made for it
   Unshare,    // after unshare(CLONE_SYSVSEM)
   Announce,   // the slot has an open Intent
   Detached,   // answer once the homes know what is mapped here

@@ -216,6 +216,7 @@ void Agent::serve(PidRange pids) {
   devices_ = std::make_unique<devices::Translator>(loop_, *node_.caller(), run_dir_);
   server_->set_freeze_probe([this] { return warden_->frozen(); });
   server_->set_device_finder(std::bind_front(&devices::Translator::translate, devices_.get()));
+  server_->set_unlister(std::bind_front(&FileSearch::unlist, file_search_.get()));
   server_->set_file_finder(std::bind_front(&FileSearch::ask, file_search_.get()));
   server_->set_signal_router([this](const programs::Signal& signal, std::function<void(int)> done) {
     if (ProgramSearch::is_request(signal)) return diagnosis_.program_search().ask(signal, done);

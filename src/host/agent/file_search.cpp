@@ -7,6 +7,7 @@
 #include <sys/xattr.h>
 
 #include "abi/entry_protocol.h"
+#include "sysv/named_semaphore.h"
 #include "sysv/objects/permissions.h"
 
 namespace keyspan::agent {
@@ -15,6 +16,7 @@ namespace {
 using Json = Broadcast::Json;
 
 constexpr Duration kPatience = 15min;  // longer than any lease
+constexpr Duration kLongestUnlisting = 3s;
 constexpr size_t kMostLooks = 4096;    // of one user
 
 // A folder with an access list counts as closed to all but its owner.
@@ -39,6 +41,15 @@ int look_up(const std::string& path, const sysv::Credentials& who, const std::fi
     place = os::Fd(openat(place.get(), std::string(name).c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
     if (!place) return ENOENT;
   }
+  return 0;
+}
+
+// Any user may ask for this. It removes only a listing's link, which the next listing or sem_open makes again.
+int remove_link(const std::string& name, int32_t id, const std::filesystem::path& own_shm) {
+  if (name.find('/') != std::string::npos) return EINVAL;
+  std::error_code error;
+  const std::filesystem::path link = (exists(own_shm, error) ? own_shm : "/dev/shm") / ("sem." + name);
+  if (read_symlink(link, error) == sysv::kListedLink + std::to_string(id)) unlink(link.c_str());
   return 0;
 }
 
@@ -72,20 +83,31 @@ void FileSearch::ask(const sysv::Credentials& who, int32_t pid, const std::strin
   broadcast_.ask_suspects_too(question, kPatience, hear, holder->first);
 }
 
+void FileSearch::unlist(uint32_t user, int32_t id, const std::string& name, const std::function<void(int)>& done) {
+  const Json question{{"command", "file"},
+                      {"user", user},
+                      {"group", 0},
+                      {"groups", Json::array()},
+                      {"path", std::vector<uint8_t>(name.begin(), name.end())},
+                      {"unlinked", id}};
+  broadcast_.ask(question, kLongestUnlisting, [done](const Json&) { done(0); });
+}
+
 void FileSearch::answer(const Json& question, const Broadcast::Reply& reply) {
   const std::vector<uint8_t> path = question.at("path");
   sysv::Credentials who{question.at("user"), question.at("group")};
   question.at("groups").get_to(who.groups);
   std::deque<Look>& line = looks_[who.uid];
   if (line.size() == kMostLooks) return reply(Json::object());
-  line.push_back({who, {path.begin(), path.end()}, reply});
+  line.push_back({who, {path.begin(), path.end()}, std::nullopt, reply});
+  if (question.contains("unlinked")) line.back().unlinked = question.at("unlinked").get<int32_t>();
   advance();
 }
 
 void FileSearch::begin(Look& look) {
   look.error = std::make_shared<std::atomic<int>>(kUnfinished);
-  const auto job = [error = look.error, path = look.path, who = look.who, shm = own_shm_, bell = bell_] {
-    *error = look_up(path, who, shm);
+  const auto job = [error = look.error, path = look.path, who = look.who, unlinked = look.unlinked, shm = own_shm_, bell = bell_] {
+    *error = unlinked ? remove_link(path, *unlinked, shm) : look_up(path, who, shm);
     eventfd_write(bell->get(), 1);
   };
   if (!threads_.run(job)) *look.error = ENOENT;

@@ -3,13 +3,14 @@
 #include <atomic>
 #include <deque>
 #include <filesystem>
+#include <optional>
 
 #include "agent/broadcast.h"
 #include "os/detached_pool.h"
 
 namespace keyspan::agent {
 
-// Finds out, for ftok, whether another node's machine has a local file.
+// Reaches other machines' local files: finds one for ftok, or removes a named semaphore's links.
 class FileSearch {
  public:
   FileSearch(os::EventLoop& loop, node::Node& node, Broadcast& broadcast,
@@ -19,7 +20,10 @@ class FileSearch {
   void ask(const sysv::Credentials& who, int32_t pid, const std::string& real_path,
            const std::function<void(int error)>& done);
 
-  // This node's answer.
+  // See Op::Unlist. A silent node is not waited for long, and may keep its link.
+  void unlist(uint32_t user, int32_t id, const std::string& name, const std::function<void(int error)>& done);
+
+  // This node's answer to either.
   void answer(const Broadcast::Json& question, const Broadcast::Reply& reply);
 
  private:
@@ -28,6 +32,7 @@ class FileSearch {
   struct Look {
     sysv::Credentials who;
     std::string path;
+    std::optional<int32_t> unlinked;  // the id of a semaphore, whose name `path` then is
     Broadcast::Reply reply;
     std::shared_ptr<std::atomic<int>> error;  // null until it has begun
   };

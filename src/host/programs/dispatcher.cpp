@@ -240,6 +240,8 @@ void Dispatcher::start(Thread& thread, const Ioctl& ioctl, Time now) {
       return find_device(thread, frame);
     case Op::FindFile:
       return find_file(thread, frame);
+    case Op::Unlist:
+      return unlist(thread, frame);
     case Op::Clone:
       lives_.adopt_children(thread.process, thread.host_tid);
       return finish(thread, 0);
@@ -263,6 +265,12 @@ void Dispatcher::find_file(Thread& thread, const Frame& frame) {
   if (!find_file_ || frame.length >= PATH_MAX) return finish(thread, -EINVAL);
   const std::string path(reinterpret_cast<const char*>(thread.slot->data()), frame.length);
   find_file_(sysv::for_files(thread.subject.credentials), frame.id, path, finish_later(thread));
+}
+
+void Dispatcher::unlist(Thread& thread, const Frame& frame) {
+  if (!unlist_ || frame.length > NAME_MAX) return finish(thread, -EINVAL);
+  const std::string name(reinterpret_cast<const char*>(thread.slot->data()), frame.length);
+  unlist_(thread.subject.credentials.uid, frame.id, name, finish_later(thread));
 }
 
 void Dispatcher::ask_pager(Thread& thread) {

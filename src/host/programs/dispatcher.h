@@ -44,6 +44,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   void set_frozen(bool frozen);
   void set_freeze_probe(std::function<bool()> probe) { freeze_probe_ = std::move(probe); }
   void set_device_finder(DeviceFinder finder) { find_device_ = std::move(finder); }
+  void set_unlister(Unlister unlister) { unlist_ = std::move(unlister); }
   void set_file_finder(FileFinder finder) { find_file_ = std::move(finder); }
   void set_signal_router(SignalRouter router) { route_signal_ = std::move(router); }
   void set_pager(PagerCall pager) { ask_pager_ = std::move(pager); }
@@ -115,6 +116,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   void start(Thread& thread, const Ioctl& ioctl, Time now);
   void find_device(Thread& thread, const Frame& frame);
   void find_file(Thread& thread, const Frame& frame);
+  void unlist(Thread& thread, const Frame& frame);
   void ask_pager(Thread& thread);
   void give_overflow(Thread& thread, const Frame& frame);
   void forward(Thread& thread, const Frame& frame);
@@ -138,6 +140,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   SignalRouter route_signal_;
   DeviceFinder find_device_;
   FileFinder find_file_;
+  Unlister unlist_;
   PagerCall ask_pager_;
   CallGate gate_;
 

@@ -112,6 +112,9 @@ using DeviceFinder = std::function<void(pid_t host_tid, const devices::Name&, ui
 using FileFinder = std::function<void(const sysv::Credentials& who, int32_t pid, const std::string& path,
                                       std::function<void(int error)> done)>;
 
+// As for Op::Unlist. Calls `done` with 0.
+using Unlister = std::function<void(uint32_t user, int32_t id, const std::string& name, std::function<void(int error)> done)>;
+
 // Carries out a request of a user's held thread, and calls `done` with 0 or an errno.
 using PagerCall =
     std::function<void(uint32_t user, const pager::Request&, std::function<void(int error)> done)>;
@@ -207,6 +210,7 @@ class Server {
 
   void set_device_finder(DeviceFinder finder);
   void set_file_finder(FileFinder finder);
+  void set_unlister(Unlister unlister);
   void set_pager(PagerCall pager);
   void set_gate(CallGate gate);
 

@@ -501,25 +501,27 @@ class ObjectTable {
         const Credentials& who = call.subject.credentials;
         if (!owns(entry.object.header, who) && !who.cap_sys_admin) return context.reply(call, -EPERM);
         if (lender_.hold_change(call, Object::kKind, entry.object.header, context)) return;
-        return context.reply(call, -administer(entry, *control, who, context));
+        return context.reply(call, administer(entry, *control, who, context));
       }
     }
     entry.object.run(std::move(call), context);
     entry.charge(context);
   }
 
+  // Gives the call's result.
   int administer(Entry& entry, const Control& control, const Credentials& who, const StepContext& context) {
     Object& object = entry.object;
     if (control.command == IPC_SET) {
       typename Object::Description wanted{};
-      if (control.input.size() != sizeof(wanted)) return EFAULT;
+      if (control.input.size() != sizeof(wanted)) return -EFAULT;
       copy_out(control.input, &wanted);
-      return object.reconfigure(wanted, who, context);
+      return -object.reconfigure(wanted, who, context);
     }
     if (Registry* registry = registry_of(object.header.space)) registry->free_key(object.header.key);
     object.header.key = IPC_PRIVATE;
     if constexpr (kIsSegment) {
       object.header.mode |= SHM_DEST;
+      if (control.command == kUnlinkSemaphore && object.was_listed()) return kWasListed;
     } else {
       object.dismiss_sleepers(context);
       entry.removed = true;

@@ -65,6 +65,7 @@ void Segment::run(const Call& call, const StepContext& context) {
     context.reply(call, first_value_ ? int64_t{*first_value_} : -EINVAL);
   } else if (std::get<Control>(call.request).command == kGetSemaphoreName) {
     if (!shows_name_to(subject.credentials.uid)) return context.reply(call, -EINVAL);
+    was_listed_ = true;
     SemaphoreName answer{header.uid};
     name_.copy(answer.text, kLongestSemaphoreName);
     context.reply(call, 0, copy_bytes(&answer, sizeof(answer)));

@@ -33,6 +33,7 @@
 #include "shim/runtime/descriptors.h"
 #include "shim/runtime/kernel.h"
 #include "shim/runtime/next.h"
+#include "shim/runtime/numbered_path.h"
 #include "shim/runtime/process_lock.h"
 #include "shim/signals/signals_blocked.h"
 
@@ -72,9 +73,18 @@ class LocalFile {
   // False if something is there already.
   bool mark() const { return raw(SYS_symlink, "kept by keyspan", path_) == 0; }
 
-  // Nobody else can replace a link in that folder, until it is theirs.
-  void mark_for(uid_t owner) const {
-    if (mark()) raw(SYS_lchown, path_, owner, -1);
+  // The same, for a listing. Nobody else can replace a link in that folder, until it is theirs.
+  bool list(uint32_t id, uid_t owner) const {
+    if (raw(SYS_symlink, NumberedPath(sysv::kListedLink, id).text, path_) != 0) return false;
+    raw(SYS_lchown, path_, owner, -1);
+    return true;
+  }
+
+  bool is_listed(uint32_t id) const {
+    const NumberedPath wanted(sysv::kListedLink, id);
+    char text[sizeof(wanted.text)] = {};
+    marked(SYS_readlink, path_, text, sizeof(text) - 1);
+    return std::string_view(text) == wanted.text;
   }
 
   void unmark() const {
@@ -198,16 +208,16 @@ sem_t* open_on_machine(const char* name, int flags, mode_t mode, unsigned value)
   return semaphore;
 }
 
-// Call after making the link. If this machine had one for the same semaphore, a process outside Keyspan has
-// removed it, which on Linux would have ended the semaphore.
-void note_new_link(const LocalFile& file, long id) {
+// If the link is new, and this machine had one for the same semaphore, a process outside Keyspan has
+// removed that, which on Linux would have ended the semaphore.
+void note_link(const LocalFile& file, long id, bool is_new) {
   sysv::Sighting folder;
   if (sight_by_name(AT_FDCWD, kSemaphoreFolder, folder) != 0) return;
   sysv::Memo memo{.name = sysv::digest(sysv::Topic::SemaphoreLink, folder.device,
                                        devices::PathHash().add(file.name()).whole()),
                   .author = folder.device,
                   .expendable = 1};
-  if ((ask_cluster(memo) & sysv::Memo::kValueMask) == id + 1) {
+  if (is_new && (ask_cluster(memo) & sysv::Memo::kValueMask) == id + 1) {
     warn(
         "a process outside Keyspan has removed this named semaphore's file, but the semaphore is the "
         "cluster's and "
@@ -231,12 +241,12 @@ sem_t* open_on_cluster(const LocalFile& file, int flags, mode_t mode, unsigned v
   }
   const SemaphoreSegment::Opened opened = segment.open(flags, mode, initial);
   if (opened.id < 0) return fail(opened.id);
-  if (file.mark()) {
-    note_new_link(file, opened.id);
+  if (const bool is_new = file.mark(); is_new || file.is_listed(opened.id)) {
+    note_link(file, opened.id, is_new);
     if (SemaphoreSegment::is_abandoned(opened)) {
       warn(
-          "this named semaphore is at 0, no other process has it open, and the node that made it has left. A "
-          "listing of /dev/shm here did not show it. To end it, remove this file under `keyspan run`: ",
+          "this named semaphore is at 0, no other process has it open, and the node that made it has left. "
+          "To end it, remove this file under `keyspan run`: ",
           file.path());
     }
   }
@@ -264,6 +274,18 @@ bool is_semaphore_folder(int folder, std::string_view path) {
          given.st_ino == shm.st_ino;
 }
 
+// An unlink that comes after the second question has every node remove the link. An earlier one may have
+// passed this node already, and then that question fails.
+void show_semaphore(int32_t id) {
+  sysv::SemaphoreName name;
+  const auto has_name = [&] {
+    return submit({SYS_shmctl, {id, sysv::kGetSemaphoreName, reinterpret_cast<long>(&name)}}) == 0;
+  };
+  if (!has_name()) return;
+  const LocalFile file(name.text);
+  if (!file.name().empty() && file.list(id, name.owner) && !has_name() && file.is_listed(id)) file.unmark();
+}
+
 }  // namespace
 
 bool has_named_semaphore(uintptr_t page) { return open_semaphores.has_one_in(page); }
@@ -274,12 +296,7 @@ bool has_named_semaphore(uintptr_t page) { return open_semaphores.has_one_in(pag
   for (long first = 0, count = std::ssize(ids); count == std::ssize(ids);
        first = ids[std::size(ids) - 1] + 1L) {
     count = submit({SYS_shmctl, {first, sysv::kListSemaphores, reinterpret_cast<long>(ids)}});
-    for (long i = 0; i < count; ++i) {
-      sysv::SemaphoreName name;
-      if (submit({SYS_shmctl, {ids[i], sysv::kGetSemaphoreName, reinterpret_cast<long>(&name)}}) != 0)
-        continue;
-      if (const LocalFile file(name.text); !file.name().empty()) file.mark_for(name.owner);
-    }
+    for (long i = 0; i < count; ++i) show_semaphore(ids[i]);
   }
 }
 

@@ -14,6 +14,7 @@
 #include <xxhash.h>
 
 #include "shim/ipc/calls.h"
+#include "shim/ipc/exchange.h"
 #include "shim/ipc/seat.h"
 #include "shim/memory/segment.h"
 #include "shim/process/process.h"
@@ -70,8 +71,13 @@ long refuse_taken_key(bool exclusive) {
   return exclusive ? -EEXIST : -ENOSPC;
 }
 
-long unlink_segment(long id) {
+// A claim is never listed, so it needs no name.
+long unlink_segment(long id, std::string_view name = {}) {
   const long result = id < 0 ? id : perform({SYS_shmctl, {id, sysv::kUnlinkSemaphore}});
+  if (result == sysv::kWasListed) {
+    tell_agent({.op = programs::Op::Unlist, .id = static_cast<int32_t>(id), .length = name.size()}, name.data());
+    return 0;
+  }
   return is_gone(result) ? -ENOENT : result == -EPERM ? -EACCES : result;
 }
 
@@ -205,7 +211,7 @@ bool SemaphoreSegment::is_abandoned(const Opened& opened) {
 
 long SemaphoreSegment::remove() const {
   const long id = find(size());
-  if (id != -EINVAL) return unlink_segment(id);
+  if (id != -EINVAL) return unlink_segment(id, name_);
   const long claim = find(claim_size());
   return claim < 0 || holder_of(claim) != Holder::Another ? unlink_segment(claim) : refuse_split();
 }
