@@ -16,7 +16,8 @@ enum class Topic : uint64_t {
   SemaphoreLink,
   KeysLastUse,
   PathsLastDevice,
-  PathWasOnDevice
+  PathWasOnDevice,
+  PathsOwner
 };
 
 // Never 0.
