@@ -17,7 +17,7 @@ using Json = Broadcast::Json;
 
 constexpr Duration kPatience = 15min;  // longer than any lease
 constexpr Duration kLongestUnlisting = 3s;
-constexpr size_t kMostLooks = 4096;    // of one user
+constexpr size_t kMostLooks = 4096;  // of one user
 
 // A folder with an access list counts as closed to all but its owner.
 bool may_search(int folder, const sysv::Credentials& who) {
@@ -44,7 +44,8 @@ int look_up(const std::string& path, const sysv::Credentials& who, const std::fi
   return 0;
 }
 
-// Any user may ask for this. It removes only a listing's link, which the next listing or sem_open makes again.
+// Any user may ask for this. It removes only a listing's link, which the next listing or sem_open makes
+// again.
 int remove_link(const std::string& name, int32_t id, const std::filesystem::path& own_shm) {
   if (name.find('/') != std::string::npos) return EINVAL;
   std::error_code error;
@@ -83,7 +84,8 @@ void FileSearch::ask(const sysv::Credentials& who, int32_t pid, const std::strin
   broadcast_.ask_suspects_too(question, kPatience, hear, holder->first);
 }
 
-void FileSearch::unlist(uint32_t user, int32_t id, const std::string& name, const std::function<void(int)>& done) {
+void FileSearch::unlist(uint32_t user, int32_t id, const std::string& name,
+                        const std::function<void(int)>& done) {
   const Json question{{"command", "file"},
                       {"user", user},
                       {"group", 0},
@@ -106,7 +108,8 @@ void FileSearch::answer(const Json& question, const Broadcast::Reply& reply) {
 
 void FileSearch::begin(Look& look) {
   look.error = std::make_shared<std::atomic<int>>(kUnfinished);
-  const auto job = [error = look.error, path = look.path, who = look.who, unlinked = look.unlinked, shm = own_shm_, bell = bell_] {
+  const auto job = [error = look.error, path = look.path, who = look.who, unlinked = look.unlinked,
+                    shm = own_shm_, bell = bell_] {
     *error = unlinked ? remove_link(path, *unlinked, shm) : look_up(path, who, shm);
     eventfd_write(bell->get(), 1);
   };

@@ -113,7 +113,8 @@ using FileFinder = std::function<void(const sysv::Credentials& who, int32_t pid,
                                       std::function<void(int error)> done)>;
 
 // As for Op::Unlist. Calls `done` with 0.
-using Unlister = std::function<void(uint32_t user, int32_t id, const std::string& name, std::function<void(int error)> done)>;
+using Unlister = std::function<void(uint32_t user, int32_t id, const std::string& name,
+                                    std::function<void(int error)> done)>;
 
 // Carries out a request of a user's held thread, and calls `done` with 0 or an errno.
 using PagerCall =

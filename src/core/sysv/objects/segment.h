@@ -73,7 +73,8 @@ class Segment {
 
   Header header;
 
-  KS_FIELDS(header, status_, maker_, first_value_, name_, was_listed_, mappings_, times_, changed_at_, forked_at_)
+  KS_FIELDS(header, status_, maker_, first_value_, name_, was_listed_, mappings_, times_, changed_at_,
+            forked_at_)
 
  private:
   void add(const Origin& origin, int64_t change);
@@ -84,7 +85,7 @@ class Segment {
   std::optional<Address> maker_;         // if its snapshot named no member, the first node to attach it
   std::optional<uint32_t> first_value_;  // these two are as in Get
   std::string name_;
-  bool was_listed_ = false;  // see kWasListed
+  bool was_listed_ = false;                    // see kWasListed
   absl::btree_map<Origin, int64_t> mappings_;  // all positive
   AttachTimes times_;
   Ticket changed_at_ = 0;

@@ -81,8 +81,8 @@ sysv::Memo own_copy_memo(const Sighting& file, uint64_t value = 0) {
 
 constexpr uint64_t kRemoved = sysv::Memo::kValueMask;
 
-// Reads or sets one more than the owner of the file that ftok last found at the path, or kRemoved if a machine
-// without a copy has since tried to remove it. 0 if unknown, since unlink must work without an agent.
+// Reads or sets one more than the owner of the file that ftok last found at the path, or kRemoved if a
+// machine without a copy has since tried to remove it. 0 if unknown, since unlink must work without an agent.
 uint64_t owner_memo(const Sighting& file, uint64_t value = 0) {
   const sysv::Memo memo{sysv::digest(sysv::Topic::PathsOwner, file.path), value, kAnyone, 1};
   return std::max(ask_cluster(memo, Need::Optional), 0L) & sysv::Memo::kValueMask;

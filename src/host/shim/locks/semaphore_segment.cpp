@@ -75,7 +75,8 @@ long refuse_taken_key(bool exclusive) {
 long unlink_segment(long id, std::string_view name = {}) {
   const long result = id < 0 ? id : perform({SYS_shmctl, {id, sysv::kUnlinkSemaphore}});
   if (result == sysv::kWasListed) {
-    tell_agent({.op = programs::Op::Unlist, .id = static_cast<int32_t>(id), .length = name.size()}, name.data());
+    tell_agent({.op = programs::Op::Unlist, .id = static_cast<int32_t>(id), .length = name.size()},
+               name.data());
     return 0;
   }
   return is_gone(result) ? -ENOENT : result == -EPERM ? -EACCES : result;
