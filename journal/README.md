@@ -888,3 +888,4 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [Calls that block during a move can lose their order](bugs/move-reorders-sleepers.md)
 - [A loop of `mprotect` kept another thread from its pages](bugs/sibling-mprotect-starves-thread.md)
 - [A stopped sleeper slept on after its handler](bugs/stopped-sleeper-misses-signal.md)
+- [A `semop` that is stopped just before a post starts again](bugs/stopped-semop-restarts.md)

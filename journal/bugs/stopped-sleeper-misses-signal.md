@@ -12,4 +12,4 @@
 
 **Cost.** None that we know of.
 
-**Not changed.** With SIGCONT alone, such a `semop` starts again, where Linux gives EINTR.
+**Not changed.** With SIGCONT alone, such a `semop` [starts again](stopped-semop-restarts.md), where Linux gives EINTR.

@@ -18,5 +18,9 @@ signals in its workers. `test_an_attach_takes_no_signal_that_is_due_in_the_first
 A second reading found no small fix. Every system call by which a thread unblocks a signal also looks at the process's queue, `rt_sigreturn` and `ppoll` included. So these calls would have to block nothing, and either
 survive a handler's jump between any two steps or put a guard on every handler. On Linux, glibc's `pthread_create` and `posix_spawn` block and unblock signals in the same way.
 
-A model tester found the other direction, as `mains-signal-fails-sleeper`. While the first thread is in `shmat`, its timer's signal goes to a listener, whose `msgrcv` gives EINTR. No fix was built. Guards on every handler would let that
+A model tester found the other direction, as `mains-signal-fails-sleeper`. While the first thread is in `shmat`, its timer's signal goes to a listener, whose `msgrcv` gives EINTR. Guards on every handler would let that
 thread leave its signals open, but only until the first comes, since a guard holds a signal back by blocking it. The prover would also have to see through guards, or such programs would lose their proofs.
+
+**Tried for that direction.** We built a shim whose first thread blocks nothing if it has siblings and an open signal with a handler. The tester's listener then got no EINTR in three runs of 40 ticks, against 29 in one run before.
+But a handler can then jump out between two steps. After 100 such jumps from `shmat` and `shmdt`, `shm_nattch` was 9 with 5 mappings, and 12 with 8 in a second run. Each run leaked four more descriptors. The unchanged shim's counts were exact.
+That is a wrong answer, and such a segment would outlive its removal, so it was undone. A fix needs the agent to make all the steps within one held call, or to finish those that a jump leaves. Neither is small.
