@@ -889,3 +889,12 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A loop of `mprotect` kept another thread from its pages](bugs/sibling-mprotect-starves-thread.md)
 - [A stopped sleeper slept on after its handler](bugs/stopped-sleeper-misses-signal.md)
 - [A `semop` that is stopped just before a post starts again](bugs/stopped-semop-restarts.md)
+- [A spread worker's mapping undid other processes' writes](bugs/spread-mapping-overwrites.md)
+- [A new mapping of a forwarded file ended where the file once had](bugs/spread-new-mapping-has-old-size.md)
+- [Large reads at a shared offset took pieces of different records](bugs/spread-large-reads-tear.md)
+- [Many large transfers at once killed a spread worker](bugs/spread-parallel-io-kills-worker.md)
+- [A 32-bit spread worker could not seek](bugs/spread-32-bit-cannot-seek.md)
+- [A worker's worker overwrote lines of the job's log](bugs/spread-nested-append-overwrites.md)
+- [After an append, a spread worker's offset is not at its record](bugs/spread-append-tells-wrong-offset.md)
+- [A write succeeded after a spread worker had closed the pipe](bugs/spread-closed-input-takes-write.md)
+- [A SIGKILL through a pidfd also killed a spread worker's children](bugs/spread-pidfd-kill-takes-children.md)

@@ -61,3 +61,36 @@ def test_a_read_of_a_terminal_times_out(cluster, folder):
         keys, terminal = os.openpty(); os.dup2(terminal, 0); os.system("stty -icanon min 0 time 0")
         wait(start("alarm(2); say(os.read(0, 1))"))
     """)
+
+
+@known("spread-append-tells-wrong-offset")
+def test_an_append_to_a_log_that_is_opened_again_ends_at_its_end(cluster, folder):
+    agree(cluster, folder, """
+        log = os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND)
+        pid = start_ready('''
+        again = os.open("/dev/stderr", os.O_WRONLY | os.O_APPEND); ready(); sigwait([SIGRTMIN])
+        say(os.write(again, b"worker"), os.lseek(again, 0, os.SEEK_CUR))
+        ''', lambda: os.dup2(log, 2))
+        os.write(log, b"master"); os.kill(pid, SIGRTMIN); wait(pid)
+    """)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="known issue: spread-closed-input-takes-write")
+def test_a_closed_input_takes_no_write_once_a_file_says_so(cluster, folder):
+    agree(cluster, folder, """
+        for _ in range(10):
+            out, into = os.pipe()
+            pid = start("os.close(0); os.mkdir('closed'); pause()", lambda: os.dup2(out, 0)); os.close(out)
+            while libc.rmdir(b"closed"): pass
+            say(libc.write(into, b"task", 4)); os.kill(pid, SIGKILL); wait(pid)
+    """)
+
+
+@known("spread-pidfd-kill-takes-children")
+def test_a_kill_through_a_pidfd_spares_a_workers_children(cluster, folder):
+    agree(cluster, folder, """
+        (orders, give), (results, deliver) = os.pipe(), os.pipe()
+        pid = start_ready("os.fork() and (ready(), pause()); say(os.read(0, 1))", lambda: (os.dup2(orders, 0), os.dup2(deliver, 1)))
+        os.close(deliver); pidfd_send_signal(os.pidfd_open(pid), SIGKILL); wait(pid)
+        os.write(give, b"x"); say(read_all(results))
+    """)

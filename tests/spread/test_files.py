@@ -51,6 +51,27 @@ def test_a_workers_own_file_takes_the_usual_calls(cluster, folder):
     """)
 
 
+def test_a_32_bit_program_moves_about_in_its_output(cluster, folder):
+    agree(cluster, folder, f"""
+        log = os.open("log", os.O_RDWR | os.O_CREAT | os.O_TRUNC)
+        say(wait(start("os.execv('{BIN.parent}/tests/spread/seeker32', ['seeker'])", lambda: os.dup2(log, 1))), os.pread(log, 999, 0))
+    """)
+
+
+@pytest.mark.parametrize("nests, write", [(False, "os.pwritev(plain, [b'worker'], 0, os.RWF_APPEND)"), (True, "os.write(appending, b'worker')")])
+def test_an_append_to_a_log_that_is_opened_again_overwrites_nothing(cluster, folder, nests, write):
+    agree(cluster, folder, f"""
+        log = os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND)
+        opened, written = libc.semget(0, 1, 0o600), libc.semget(0, 1, 0o600)
+        code = f'''
+        plain, appending = (os.open("/dev/stderr", os.O_WRONLY | flag) for flag in (0, os.O_APPEND))
+        semop({{opened}}, 1); take({{written}}); {write}
+        '''
+        pid = start(f"wait(start({{code!r}}))" if {nests} else code, lambda: os.dup2(log, 2))
+        take(opened); os.write(log, b"master"); semop(written, 1); say(wait(pid), open("log").read())
+    """)
+
+
 def test_many_threads_write_at_once(cluster, folder):
     agree(cluster, folder, """
         log = os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)

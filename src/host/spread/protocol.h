@@ -213,6 +213,7 @@ struct PipeCall {
   int32_t thread = 0;    // that waits for it, as its machine numbers it
 
   bool moves_data() const { return verb == Verb::Read || verb == Verb::Write; }
+  size_t bulk() const { return moves_data() || verb == Verb::Peek ? size : 0; }  // in it or its answer
   KS_FIELDS(number, verb, stream, size, may_stop, bytes, request, thread)
 };
 
@@ -224,6 +225,8 @@ struct FileCall {
     Flush,
     Close,
     Read,
+    ReadWhole,  // keeps the bytes
+    TakePiece,  // the next of those
     Collect,
     Write,
     Splice,  // into a pipe too
@@ -257,6 +260,7 @@ struct FileCall {
     return writes() || verb == Verb::Truncate || verb == Verb::Allocate || verb == Verb::Reserve;
   }
   bool moves_data() const { return may_grow(); }
+  size_t bulk() const { return verb == Verb::Read || verb == Verb::TakePiece ? size : bytes.size(); }
   KS_FIELDS(number, verb, descriptor, offset, size, flags, bytes, size_limit, thread)
 };
 

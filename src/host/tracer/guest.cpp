@@ -35,8 +35,8 @@ struct Hold {
 };
 
 constexpr Hold kHolds[] = {
-    {{SYS_read}, Guest::kInput},
-    {{SYS_readv}, Guest::kInput},
+    {{SYS_read}, Guest::kInput | Guest::kReadable},
+    {{SYS_readv}, Guest::kInput | Guest::kReadable},
     {{SYS_preadv2}, kSource},
     {{SYS_write}, kSink},
     {{SYS_writev}, kSink},
@@ -46,6 +46,7 @@ constexpr Hold kHolds[] = {
     {{SYS_preadv}, Guest::kRegular},
     {{SYS_pwrite64}, Guest::kRegular},
     {{SYS_pwritev}, Guest::kRegular},
+    {{SYS_mmap, {{3, MAP_ANONYMOUS, 0}}}, Guest::kRegular},
     {{SYS_ioctl, {{1, ~0U, FIONREAD}}}, kPipe | Guest::kRegular},
     {{SYS_ioctl, {{1, ~0U, FIONBIO}}}, kExact},
     {{SYS_fcntl, {{1, ~0U, F_GETFL}}}, kExact},
@@ -93,11 +94,25 @@ constexpr Hold kHolds[] = {
     {{SYS_rt_sigaction}, kExact},
 };
 
-// Those that could move a local pipe's bytes.
-constexpr std::pair<int, int> kTwinsOf32BitCalls[] = {
-    {3, SYS_read},       {4, SYS_write},      {145, SYS_readv},   {146, SYS_writev},
-    {187, SYS_sendfile}, {239, SYS_sendfile}, {313, SYS_splice},  {315, SYS_tee},
-    {316, SYS_vmsplice}, {378, SYS_preadv2},  {379, SYS_pwritev2}};
+// Those that could move a forwarded file's bytes or its offset.
+constexpr std::pair<int, int> kTwinsOf32BitCalls[] = {{3, SYS_read},
+                                                      {4, SYS_write},
+                                                      {145, SYS_readv},
+                                                      {146, SYS_writev},
+                                                      {187, SYS_sendfile},
+                                                      {239, SYS_sendfile},
+                                                      {313, SYS_splice},
+                                                      {315, SYS_tee},
+                                                      {316, SYS_vmsplice},
+                                                      {378, SYS_preadv2},
+                                                      {379, SYS_pwritev2},
+                                                      {19, SYS_lseek},
+                                                      {Guest::kLongSeek32, SYS_lseek},
+                                                      {180, SYS_pread64},
+                                                      {181, SYS_pwrite64},
+                                                      {333, SYS_preadv},
+                                                      {334, SYS_pwritev},
+                                                      {192, SYS_mmap}};
 
 Guest* the_guest = nullptr;
 
@@ -137,6 +152,8 @@ std::vector<int> descriptors_in(pid_t thread, const SystemCall& call) {
   } else if (Guest::is_splice(call)) {
     const auto [source, sink] = Guest::ends_of_splice(call);
     found = {source, sink};
+  } else if (call.number == SYS_mmap) {
+    found = {static_cast<int>(call.arguments[4])};
   } else if (!Guest::is_about_process(call)) {
     found = {first};
   }
@@ -150,14 +167,34 @@ SystemCall Guest::native_call_in(const seccomp_notif& notice) {
   if (notice.data.arch == AUDIT_ARCH_X86_64) return call;
   const auto* twins = std::ranges::find(kTwinsOf32BitCalls, call.number, &std::pair<int, int>::first);
   call.number = twins == std::end(kTwinsOf32BitCalls) ? -1 : twins->second;
-  if (call.number == SYS_preadv2 || call.number == SYS_pwritev2) call.arguments[3] |= call.arguments[4] << 32;
+  auto& words = call.arguments;
+  switch (call.number) {
+    case SYS_pread64:
+    case SYS_pwrite64:
+    case SYS_preadv:
+    case SYS_pwritev:
+    case SYS_preadv2:
+    case SYS_pwritev2:
+      words[3] |= words[4] << 32;
+      break;
+    case SYS_lseek:
+      if (notice.data.nr == kLongSeek32)
+        return {SYS_lseek, {words[0], words[1] << 32 | words[2], words[4], words[3]}};
+      words[1] = static_cast<int32_t>(words[1]);
+      break;
+    case SYS_mmap:  // the filter holds an anonymous one too, which concerns no descriptor
+      if ((words[3] & MAP_ANONYMOUS) != 0) return {SYS_mmap, {0, 0, 0, 0, -1}};
+      break;
+    default:
+      break;
+  }
   return call;
 }
 
 std::vector<int> Guest::held_32_bit_calls() const {
   std::vector<int> calls;
   for (const auto& [call, twin] : kTwinsOf32BitCalls) {
-    if ((hold_of({twin}).kinds & kinds & kExactPipe) != 0) calls.push_back(call);
+    if (holds({twin})) calls.push_back(call);
   }
   return calls;
 }

@@ -34,7 +34,8 @@ struct Guest {
     kOutput = 4,
     kFastOutput = 8,
     kTerminal = 16,
-    kParent = 32
+    kReadable = 32,  // beside kRegular
+    kParent = 64
   };
 
   // From the tracer to the runner, with the listener. The runner answers it.
@@ -42,6 +43,9 @@ struct Guest {
     seccomp_notif notice;
     Streams streams;
   };
+
+  // It stores its result, at the address that becomes its twin's fourth argument.
+  static constexpr int kLongSeek32 = 140;
 
   // A 32-bit call that is held gets the number of its 64-bit twin, and any other gets -1.
   static programs::SystemCall native_call_in(const seccomp_notif& notice);

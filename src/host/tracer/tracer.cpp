@@ -166,7 +166,7 @@ void Tracer::on_guests_call(const seccomp_notif& notice) {
   }
   const Guest::HeldCall held{notice, own_guest()->streams_in(thread, call)};
   const uint64_t address = notice.data.instruction_pointer;
-  const bool goes_to_kernel = held.streams.none() || Guest::is_poll(call);
+  const bool goes_to_kernel = held.streams.none() || Guest::is_poll(call) || call.number == SYS_mmap;
   if (goes_to_kernel && notice.data.arch == AUDIT_ARCH_X86_64 && is_routed(call, address)) {
     if (const std::optional<long> result = on_call(thread, call, address)) return answer(notice, result);
   }

@@ -17,9 +17,15 @@ void FileCalls::serve(Transfer transfer) {
 }
 
 void FileCalls::carry_on() {
-  const auto& [call, descriptor, offset, appends, done, is_split] = transfers_.front();
+  const auto& [call, descriptor, offset, appends, done, is_split, is_kept] = transfers_.front();
   const int64_t size = std::min(Channel::kLargestPiece, call.size() - done);
-  if (call.is_read()) return read({.descriptor = descriptor, .offset = offset.value_or(-1) + done}, size);
+  if (call.is_read()) {
+    if (!offset && size < call.size() && !is_split && !is_kept) return read_whole();
+    return read({.verb = is_kept ? FileCall::Verb::TakePiece : FileCall::Verb::Read,
+                 .descriptor = descriptor,
+                 .offset = offset ? *offset + done : -1},
+                size);
+  }
   copier_.fetch(call, done, size, [=, this](int64_t, std::string& bytes) {
     const Transfer& first = transfers_.front();
     write({.descriptor = first.descriptor,
@@ -30,6 +36,19 @@ void FileCalls::carry_on() {
   });
 }
 
+void FileCalls::read_whole() {
+  Transfer& first = transfers_.front();
+  origin_.ask(first.call.thread(),
+              {.verb = FileCall::Verb::ReadWhole,
+               .descriptor = first.descriptor,
+               .size = static_cast<uint64_t>(first.call.size())},
+              [this, &first](const FileAnswer& got) {
+                first.is_split = got.result == -ENOMEM;
+                first.is_kept = got.result >= 0;
+                first.is_split || first.is_kept ? carry_on() : end(got.result);
+              });
+}
+
 void FileCalls::read(FileCall made, int64_t size) {
   Transfer& first = transfers_.front();
   const auto count = [=, this, &first](int64_t result, const std::string&) {
@@ -37,7 +56,6 @@ void FileCalls::read(FileCall made, int64_t size) {
     result < size || first.done == first.call.size() ? end(first.done != 0 ? first.done : result)
                                                      : carry_on();
   };
-  made.verb = FileCall::Verb::Read;
   made.size = size;
   origin_.ask(first.call.thread(), std::move(made), [=, this, &first](const FileAnswer& got) {
     got.result > 0 ? copier_.store(first.call, first.done, got.bytes, count) : count(got.result, {});

@@ -11,7 +11,7 @@ namespace keyspan::spread {
 void signal_if_too_large(pid_t thread, int64_t result);
 
 // Has the stand-in make a worker's reads and writes on its real regular files. They go a piece at a time, and
-// the stand-in collects a write's pieces.
+// the stand-in makes each write, and each read at the file's own offset, as one call.
 class FileCalls {
  public:
   struct Transfer {
@@ -20,7 +20,8 @@ class FileCalls {
     std::optional<int64_t> offset;  // empty for the file's own
     bool appends = false;
     int64_t done = 0;
-    bool is_split = false;  // the stand-in has no room for the whole write
+    bool is_split = false;  // the stand-in has no room for the whole call
+    bool is_kept = false;   // the stand-in has made the whole read
   };
 
   FileCalls(OriginCalls& origin, Copier& copier) : origin_(origin), copier_(copier) {}
@@ -29,6 +30,7 @@ class FileCalls {
 
  private:
   void carry_on();
+  void read_whole();
   void read(FileCall made, int64_t size);
   void write(FileCall made, int64_t size);
   void end(int64_t result);

@@ -94,6 +94,11 @@ void HeldCall::answer_at(uint64_t address, long result) const {
   answer(is_alive() && tracer::poke(thread(), address, &value, sizeof value) ? 0 : -EFAULT);
 }
 
+void HeldCall::answer_seek(int64_t offset) const {
+  if (offset < 0 || !is_32_bit() || notice_.data.nr != tracer::Guest::kLongSeek32) return answer(offset);
+  answer(is_alive() && tracer::poke(thread(), arguments[3], &offset, sizeof offset) ? 0 : -EFAULT);
+}
+
 bool HeldCall::is_read() const {
   return !fills_pipe_ &&
          is_among(number, {SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2, SYS_vmsplice});

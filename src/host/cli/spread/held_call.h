@@ -43,6 +43,8 @@ class HeldCall : public programs::SystemCall {
   // For a call that stores its result in an int, unless that is an error.
   void answer_at(uint64_t address, long result) const;
 
+  void answer_seek(int64_t offset) const;
+
   bool is_read() const;
   bool is_write() const;
 

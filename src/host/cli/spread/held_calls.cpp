@@ -30,7 +30,9 @@ void HeldCalls::add(uint32_t stream, Guest::File identity) const {
                            : has_fast_pipes_ ? Guest::kFastOutput
                                              : Guest::kOutput;
   const bool is_terminal = file.is_terminal && kind != Guest::kFastOutput;
-  guest_.add_stream(identity, stream, kind | (is_terminal ? Guest::kTerminal : 0));
+  const bool is_readable = file.is_regular() && (file.flags & O_ACCMODE) != O_WRONLY;
+  guest_.add_stream(identity, stream,
+                    kind | (is_terminal ? Guest::kTerminal : 0) | (is_readable ? Guest::kReadable : 0));
 }
 
 bool HeldCalls::serve(int tracer) {
@@ -46,6 +48,8 @@ bool HeldCalls::serve(int tracer) {
     serve_process_(call);
   } else if (call.number == SYS_io_submit) {
     serve_submission(call, held.streams);
+  } else if (call.number == SYS_mmap && remote_files_) {
+    remote_files_->serve_mapping(call, stream);
   } else if (Guest::is_poll(call)) {
     pipes_.serve_poll(call, held.streams);
   } else if (Guest::is_splice(call)) {
@@ -107,14 +111,16 @@ void HeldCalls::serve_regular(const HeldCall& call, int descriptor) {
                              .descriptor = descriptor,
                              .offset = call.arguments[1],
                              .flags = static_cast<int32_t>(call.arguments[2])},
-                            [call](const FileAnswer& got) { call.answer(got.result); }));
+                            [call](const FileAnswer& got) { call.answer_seek(got.result); }));
   }
   if (call.number == SYS_ioctl) {
     return void(
         origin_.ask(call.thread(), {.verb = FileCall::Verb::CountUnread, .descriptor = descriptor},
                     [call](const FileAnswer& got) { call.answer_at(call.arguments[2], got.result); }));
   }
-  if (call.offset() ? call.offset() < 0 : call.is_read() || call.size() == 0) return call.answer();
+  // The kernel brings such a read to RemoteFiles in one request.
+  const bool is_short_read = call.number == SYS_read && call.size() <= Channel::kLargestPiece;
+  if (call.offset() ? call.offset() < 0 : is_short_read || call.size() == 0) return call.answer();
   files_.serve({call, descriptor, call.offset(), call.has_flag(RWF_APPEND)});
 }
 

@@ -9,6 +9,9 @@ namespace {
 
 constexpr std::chrono::milliseconds kLookInterval{50};
 
+// A channel whose backlog passes its limit is closed, which ends the worker.
+constexpr size_t kMostInFlight = Channel::kLargestBacklog / 4;
+
 }  // namespace
 
 uint64_t OriginCalls::add(Open call) {
@@ -17,7 +20,30 @@ uint64_t OriginCalls::add(Open call) {
   return last_number_;
 }
 
+// A call with bulk has not returned to its thread, so any other may overtake it. The stand-in answers such
+// calls without waiting for later ones, so room always comes.
+void OriginCalls::send(uint64_t number, Outgoing outgoing) {
+  if (outgoing.bulk == 0) return channel_.send(outgoing.call);
+  unsent_.emplace(number, std::move(outgoing));
+  send_what_fits();
+}
+
+void OriginCalls::send_what_fits() {
+  while (!unsent_.empty() && bulk_in_flight_ < kMostInFlight) {
+    const auto next = unsent_.extract(unsent_.begin());
+    bulk_in_flight_ += unanswered_[next.key()] = next.mapped().bulk;
+    channel_.send(next.mapped().call);
+  }
+}
+
 void OriginCalls::on_answer(const FileAnswer& answer) {
+  if (const auto sent = unanswered_.extract(answer.number)) bulk_in_flight_ -= sent.mapped();
+  send_what_fits();
+  end(answer);
+}
+
+void OriginCalls::end(const FileAnswer& answer) {
+  unsent_.erase(answer.number);
   if (const auto entry = open_.extract(answer.number)) entry.mapped().done(answer);
 }
 
@@ -30,7 +56,7 @@ int OriginCalls::look(bool at_once) {
     if ((pending & shim::signal_bit(SIGKILL)) != 0) {
       if (call.needs_answer) continue;
       interrupt(number);
-      on_answer({number, -EINTR});
+      end({number, -EINTR});
     } else if ((pending & shim::signal_bit(SIGSTOP)) != 0) {  // the kernel may have woken only this thread
       for (const pid_t sibling : os::threads_of(call.thread)) syscall(SYS_tkill, sibling, SIGSTOP);
     }

@@ -27,7 +27,9 @@ class OriginCalls {
     }
     if constexpr (requires { call.thread; }) call.thread = thread;
     call.number = add({thread, std::move(done), std::is_same_v<Call, PipeCall>});
-    channel_.send(std::move(call));
+    size_t bulk = 0;
+    if constexpr (requires { call.bulk(); }) bulk = call.bulk();
+    send(last_number_, {std::move(call), bulk});
     return last_number_;
   }
 
@@ -52,10 +54,21 @@ class OriginCalls {
     bool needs_answer = false;  // even if its thread is killed, which can leave by itself
   };
 
+  struct Outgoing {
+    Message call;
+    size_t bulk = 0;
+  };
+
   uint64_t add(Open call);
+  void send(uint64_t number, Outgoing outgoing);
+  void send_what_fits();
+  void end(const FileAnswer& answer);
 
   Channel& channel_;
   std::map<uint64_t, Open> open_;
+  std::map<uint64_t, Outgoing> unsent_;
+  std::map<uint64_t, size_t> unanswered_;  // their bulk, even if their threads have been let go
+  size_t bulk_in_flight_ = 0;
   std::set<int> written_;
   uint64_t last_number_ = 0;
   Clock::time_point next_look_;

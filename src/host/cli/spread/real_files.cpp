@@ -13,24 +13,27 @@
 #include "shim/runtime/kernel.h"
 
 namespace keyspan::spread {
+namespace {
 
 using shim::marked;
 using Verb = FileCall::Verb;
+
+// We have the worker's limits on memory, and need some for the messages too.
+bool fits(const std::invocable auto& allocate) try {
+  std::string slack;
+  slack.reserve(16 * Channel::kLargestPiece);
+  allocate();
+  return true;
+} catch (const std::bad_alloc&) {
+  return false;
+}
+
+}  // namespace
 
 FileAnswer RealFiles::serve(FileCall& call) {
   FileAnswer answer{call.number};
   answer.result = run(call, answer.bytes);
   return answer;
-}
-
-// We have the worker's limits on memory, and need some for the messages too.
-bool RealFiles::make_room(size_t size) try {
-  std::string slack;
-  slack.reserve(16 * Channel::kLargestPiece);
-  collected_.reserve(size);
-  return true;
-} catch (const std::bad_alloc&) {
-  return false;
 }
 
 int64_t RealFiles::run(FileCall& call, std::string& bytes) {
@@ -64,8 +67,21 @@ int64_t RealFiles::run(FileCall& call, std::string& bytes) {
       bytes.resize(std::max<ssize_t>(size, 0));
       return result;
     }
+    case Verb::ReadWhole: {
+      untaken_ = {};
+      whole_read_.reset();
+      if (!fits([&] { whole_read_ = std::make_unique_for_overwrite<char[]>(call.size); })) return -ENOMEM;
+      const long size = marked(SYS_read, file, whole_read_.get(), call.size);
+      untaken_ = {whole_read_.get(), static_cast<size_t>(std::max(size, 0L))};
+      return size;
+    }
+    case Verb::TakePiece:
+      bytes = untaken_.substr(0, call.size);
+      untaken_.remove_prefix(bytes.size());
+      if (untaken_.empty()) whole_read_.reset();
+      return std::ssize(bytes);
     case Verb::Collect:
-      if (call.size == 0 && !make_room(call.offset)) return -ENOMEM;
+      if (call.size == 0 && !fits([&] { collected_.reserve(call.offset); })) return -ENOMEM;
       collected_.resize(call.size);
       collected_ += call.bytes;
       return 0;

@@ -12,11 +12,13 @@ class RealFiles {
   FileAnswer serve(FileCall& call);
 
  private:
-  bool make_room(size_t size);
   int64_t run(FileCall& call, std::string& bytes);
 
   const RealPipes& pipes_;
   std::string collected_;  // a write's pieces go to the file in one call, so that nothing lands between them
+  // Likewise for a read, so that no other takes a part from its middle.
+  std::unique_ptr<char[]> whole_read_;
+  std::string_view untaken_;
 };
 
 }  // namespace keyspan::spread

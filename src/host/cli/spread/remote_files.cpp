@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
@@ -72,6 +73,11 @@ bool read_record_lock(pid_t thread, uint64_t process, LockCall& call) {
   return true;
 }
 
+std::optional<struct stat> status_in(const FileAnswer& answer) {
+  if (answer.bytes.size() != sizeof(struct stat)) return std::nullopt;
+  return parse<struct stat>(std::as_bytes(std::span(answer.bytes)));
+}
+
 fuse_lk_out as_answer(const struct flock& lock) {
   const uint64_t start = lock.l_start;
   return {{start, lock.l_len == 0 ? INT64_MAX : start + lock.l_len - 1, static_cast<uint32_t>(lock.l_type)}};
@@ -104,6 +110,19 @@ void RemoteFiles::forget_size(uint32_t stream) const {
     uint64_t bytes = 0;
   } notice{{sizeof notice, FUSE_NOTIFY_STORE}, {kFirstFile + stream, kFarAway, sizeof notice.bytes}};
   std::ignore = ::write(device(), &notice, sizeof notice);
+}
+
+void RemoteFiles::serve_mapping(const HeldCall& call, uint32_t stream) {
+  // As in start(), for a file that has been opened again.
+  const int flags = os::flags_of(call.thread(), static_cast<int>(call.arguments[4]));
+  if ((call.arguments[3] & MAP_SHARED) != 0 && (flags & O_ACCMODE) == O_RDWR) return call.answer(-ENODEV);
+  // The kernel finds a grown file's end again when a read of its pages comes short.
+  const uint64_t node = kFirstFile + stream;
+  const auto hear = [=, this](const FileAnswer& got) {
+    if (const auto real = status_in(got); real && real->st_size > described_sizes_[node]) forget_size(stream);
+    call.answer();
+  };
+  origin_.ask(call.thread(), {.verb = Verb::Status, .descriptor = any_descriptor(node)}, hear);
 }
 
 void RemoteFiles::serve() {
@@ -224,6 +243,7 @@ void RemoteFiles::write(const fuse_in_header& header, std::span<const std::byte>
   const auto thread = static_cast<pid_t>(header.pid);
   const bool is_from_mapping = (piece.write_flags & FUSE_WRITE_CACHE) != 0;
   FileCall call = call_on(handle_for(header, piece.fh), Verb::Write, piece.offset);
+  call.flags = is_from_mapping ? 0 : static_cast<int32_t>(piece.flags);
   if (!is_from_mapping && (piece.fh & kInherited) == 0) {
     if (const auto split = split_writes_.extract({thread, piece.fh, piece.offset}))
       return report(header, piece, split.mapped());
@@ -233,11 +253,10 @@ void RemoteFiles::write(const fuse_in_header& header, std::span<const std::byte>
       result < 0 ? send(header.unique, static_cast<int>(-result.value_or(0)))
                  : report(header, piece, {size, result.value_or(0)});
     });
+    if (whole.has_flag(RWF_APPEND)) call.flags |= O_APPEND;  // the request has only the file's flags
     if (whole.is_write() && size > piece.size)
-      return calls_.serve(
-          {whole, call.descriptor, call.offset, (piece.flags & O_APPEND) != 0 || whole.has_flag(RWF_APPEND)});
+      return calls_.serve({whole, call.descriptor, call.offset, (call.flags & O_APPEND) != 0});
   }
-  call.flags = is_from_mapping ? 0 : static_cast<int32_t>(piece.flags);
   call.bytes.assign(reinterpret_cast<const char*>(&body[sizeof piece]), piece.size);
   // A mapping's pages are written even for a thread that is dying.
   origin_.ask(is_from_mapping ? 0 : thread, std::move(call), [=, this](const FileAnswer& got) {
@@ -317,8 +336,10 @@ void RemoteFiles::lock(const fuse_in_header& header, const fuse_lk_in& wanted) {
 
 void RemoteFiles::describe(const fuse_in_header& header) {
   const auto hear = [=, this](const FileAnswer& got) {
-    if (got.bytes.size() != sizeof(struct stat)) return send(header.unique, EIO);
-    const auto real = parse<struct stat>(std::as_bytes(std::span(got.bytes)));
+    const std::optional<struct stat> found = status_in(got);
+    if (!found) return send(header.unique, EIO);
+    const struct stat& real = *found;
+    described_sizes_[header.nodeid] = real.st_size;
     fuse_attr status{.ino = header.nodeid, .mode = S_IFREG | (real.st_mode & ACCESSPERMS)};
     std::tie(status.size, status.blocks, status.blksize, status.nlink, status.uid, status.gid) =
         std::tie(real.st_size, real.st_blocks, real.st_blksize, real.st_nlink, real.st_uid, real.st_gid);

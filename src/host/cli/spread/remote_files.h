@@ -42,6 +42,9 @@ class RemoteFiles {
   // way.
   void forget_size(uint32_t stream) const;
 
+  // For an mmap, of which the kernel tells a FUSE server nothing.
+  void serve_mapping(const HeldCall& call, uint32_t stream);
+
   // Fails every call, from now on.
   void disconnect() { device_ = {}; }
 
@@ -82,6 +85,7 @@ class RemoteFiles {
   os::Fd root_;
   std::unique_ptr<std::byte[]> buffer_;
   std::map<uint64_t, std::vector<int>> descriptors_;  // the stand-in's that are open, by node
+  std::map<uint64_t, off_t> described_sizes_;         // by node
   std::map<uint64_t, uint64_t> lock_calls_;           // their numbers, by request
   std::set<std::pair<uint64_t, uint64_t>> lockers_;   // nodes, and processes that may have record locks there
   // By the thread, handle and offset of the next piece.

@@ -1,0 +1,11 @@
+# A 32-bit spread worker could not seek
+
+**Found by** a model tester. `lseek` gave ESPIPE, so a header that the program rewrote landed at the file's end.
+
+**Cause.** An inherited file is a stream to the worker's kernel, and the filter held only those 32-bit calls that concern pipes.
+
+**Fix.** It also holds `lseek`, `_llseek`, `mmap2`, and the reads and writes that name an offset.
+
+**Test.** `test_a_32_bit_program_moves_about_in_its_output` in `spread.files` got ESPIPE without the fix.
+
+**Cost.** Those calls pass the tracer, as a 64-bit program's do.
