@@ -28,7 +28,7 @@ int main(int argc, char** argv) {
 }"""
 
 
-@pytest.mark.parametrize("way", ["die", "exit", pytest.param("tell", marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: ended-loop-risks-pages"))])
+@pytest.mark.parametrize("way", ["die", "exit", "tell"])
 def test_a_crash_after_the_end_loses_no_page(waiting, tmp_path, way):
     program = tmp_path / "sweeper"
     run_checked(["gcc", "-O2", "-x", "c", "-", "-o", program], input=SWEEPER)

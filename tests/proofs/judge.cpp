@@ -60,10 +60,9 @@ ThreadStart start_of(const ucontext_t& context) {
     sigaction(signal, nullptr, &action);
     return action.sa_handler == SIG_IGN ? 0 : reinterpret_cast<uint64_t>(action.sa_handler);
   };
-  start.crash_handler = handler_of(SIGBUS);  // SIGSEGV is the judge's
   for (int signal = 1; signal < SIGSYS; ++signal) {
     const uint64_t handler = handler_of(signal);
-    if (signal != SIGSEGV && handler != 0) start.add_handler(signal, handler);
+    if (signal != SIGSEGV && handler != 0) start.add_handler(signal, handler);  // that is the judge's
   }
   return start;
 }

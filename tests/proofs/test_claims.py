@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 from kernel_builds import WIDEST, build
-from localcluster import BIN
+from localcluster import BIN, run_checked
 from random_programs import program
 
 PROVABLE = ["axpyonly.f", "binstack.c", "copies.c", "fd3d.f", "fft.f", "gain.c", "handled.c", "nmo.c", "openmp.c", "openmp3d.f",
@@ -55,6 +55,35 @@ def test_a_loop_that_another_process_cuts_short_writes_what_is_claimed(tmp_path)
     judge([build("steered.c", "-O2", tmp_path), 3, 1501, 3000])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: ended-loop-risks-pages")
 def test_a_loop_whose_process_a_handler_ends_writes_what_is_claimed(tmp_path):
     judge([build("ended.c", "-O2", tmp_path), 3, 1501, 300])
+
+
+HANDLED = r"""#include <err.h>
+#include <signal.h>
+#include <stdlib.h>
+#include <sys/shm.h>
+#include <sys/wait.h>
+#include <unistd.h>
+volatile int flag, *shared;
+__attribute__((noinline)) void tell(void) { write(1, "", 1); }
+void handle(int number) { %s; }
+int main(void) {
+  char (*pages)[4096] = shmat(shmget(0, 100 * 4096, 0600), 0, 0);
+  signal(%s, handle);
+  for (int i = 0; i < 100; ++i) pages[i][0] = 1;
+}"""
+SAFE_HANDLERS = [("_exit(1)", "SIGTERM"), ("abort()", "SIGTERM"), ("_exit(1)", "SIGFPE"), ("tell()", "SIGTERM"),
+                 ("if (flag) _exit(1); tell()", "SIGTERM"), ("int status; while (waitpid(-1, &status, WNOHANG) > 0)", "SIGCHLD")]
+LEAVING_HANDLERS = [(body, "SIGTERM") for body in (
+    "exit(1)", "tell(); _exit(1)", "*shared = 1; _exit(1)", "flag = 1; abort()", "tell(); for (;;)", "if (flag) for (;;) tell()",
+    "tell(); pause()", "tell(); signal(number, SIG_DFL); raise(number)", "kill(0, SIGKILL)", 'execl("/bin/echo", "echo", NULL)',
+    "tell(); syscall(231, 0)", 'tell(); asm volatile("syscall" :: "a"(231))', 'errx(1, "ended")',
+)] + [("tell()", "SIGFPE"), ('write(1, "", 1)', "SIGABRT"), ("((void (*)(void))shared)()", "SIGBUS")]
+
+
+@pytest.mark.parametrize("flags", ["-O0", "-O2 -fstack-protector-strong"])
+@pytest.mark.parametrize("handler", SAFE_HANDLERS + LEAVING_HANDLERS, ids=" at ".join)
+def test_nothing_is_claimed_beside_a_handler_that_can_tell_and_not_go_back(handler, flags, tmp_path):
+    run_checked(["gcc", "-w", *flags.split(), "-x", "c", "-", "-o", tmp_path / "handled"], input=HANDLED % handler)
+    assert (judge([tmp_path / "handled"])["claims"] > 0) == (handler in SAFE_HANDLERS)

@@ -1,4 +1,4 @@
-/* A trap that the prover accepts: a handler ends the process in the middle of a sweep. */
+/* A trap for the prover: a handler ends the process in the middle of a sweep. */
 #include <signal.h>
 #include <stdlib.h>
 #include <sys/sem.h>

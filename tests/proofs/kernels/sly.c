@@ -35,7 +35,7 @@ KERNEL {
     const float mark = a[1024] == -1 ? -2 : -1;
     command[1] = 0;
     sigaction(SIGALRM, &action, NULL);
-    if (handlers[i] == call_hook) sigaction(SIGBUS, &action, NULL); /* the judge's crash handler */
+    if (handlers[i] == call_hook) sigaction(SIGBUS, &action, NULL); /* as a crash handler too */
     const pid_t parent = getpid(), child = fork();
     while (child == 0) {
       if (getppid() != parent) _exit(0);

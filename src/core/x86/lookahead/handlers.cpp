@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <csignal>
 #include <deque>
+#include <map>
 #include <set>
 #include <utility>
 
@@ -14,12 +15,18 @@ namespace keyspan::x86::ahead {
 namespace {
 
 constexpr int kMostInstructions = 600;
+constexpr uint64_t kOut = 0;  // stands for the instruction after a return, or after the end of the process
 
 bool is_static(const Op& op) { return op.base == kNoRegister && op.index == kNoRegister; }
 
 // As longjmp does, where it has no name.
 bool changes_stacks(const Op& op) {
   return op.what == Do::Move && names(op.to, kRsp) && !names(op.right, kRbp);
+}
+
+bool stores_off_stack(const Op& op, bool framed) {
+  return op.what == Do::Atomic || op.what == Do::RepStore || op.what == Do::RepMove ||
+         (op.stores && op.base != kRsp && (op.base != kRbp || !framed));
 }
 
 bool reads_rdx(const Op& op) {
@@ -39,7 +46,7 @@ class Survey {
       if (seen_.insert(way).second) visit(*view_.op_at(way.rip), way), --left;
     }
     effects_.are_obscure |= !pending_.empty();
-    effects_.jump_out |= uses_context_ && effects_.change_anything;
+    effects_.leave |= (uses_context_ && effects_.change_anything) || has_dead_end();
     return effects_;
   }
 
@@ -49,6 +56,7 @@ class Survey {
     bool framed = false;                                  // rbp is known to point into the stack
     bool has_context = true;                              // rdx still points to the saved registers
     bool has_called = false;                              // System V, which may store through any pointer
+    bool has_told = false;  // may have shown anybody that it runs
     std::optional<uint64_t> rsi;                          // if it is a constant
     std::pair<uint8_t, uint64_t> latest{kNoRegister, 0};  // another register that has just got one
 
@@ -65,7 +73,8 @@ class Survey {
 
   void visit(Op& op, Way way) {
     if (!view_.is_current(op) || op.what == Do::Refuse) return void(effects_.are_obscure = true);
-    effects_.jump_out |= changes_stacks(op);
+    effects_.leave |= changes_stacks(op) || op.what == Do::SystemCall;
+    way.has_told |= stores_off_stack(op, way.framed);
     uses_context_ |= way.has_context && reads_rdx(op);
     note_stores(op, way.framed);
     note_constant(op, way);
@@ -75,9 +84,27 @@ class Survey {
     if (op.what == Do::Jump || op.what == Do::JumpIf || op.what == Do::Call)
       goes_on &= follow(op, way) || op.what == Do::JumpIf;
     way.rip = op.rip + op.length;
-    if (op.what == Do::Call) way.has_context = false, way.rsi.reset();
-    if (goes_on) pending_.push_back(way);
+    if (op.what == Do::Call && goes_on) way.has_context = false, way.has_told = true, way.rsi.reset();
+    if (goes_on) go_on(op, way);
+    if (op.what == Do::Return) sources_.emplace(kOut, op.rip);
     effects_.change_anything |= way.has_called && op.what == Do::Return;
+    effects_.tell |= way.has_told;
+  }
+
+  void go_on(const Op& from, const Way& way) {
+    sources_.emplace(way.rip, from.rip);
+    pending_.push_back(way);
+  }
+
+  // As an endless loop is.
+  bool has_dead_end() const {
+    std::set<uint64_t> lead_out;
+    for (std::deque<uint64_t> next{kOut}; !next.empty(); next.pop_front()) {
+      for (auto [source, end] = sources_.equal_range(next.front()); source != end; ++source) {
+        if (lead_out.insert(source->second).second) next.push_back(source->second);
+      }
+    }
+    return std::ranges::any_of(seen_, [&](const Way& way) { return !lead_out.contains(way.rip); });
   }
 
   // To know which handler a handler sets.
@@ -99,11 +126,10 @@ class Survey {
 
   void note_stores(const Op& op, bool framed) {
     const uint64_t address = op.displacement + (op.fs ? fs_base_ : 0);
-    if (op.stores && is_static(op)) stored_.push_back({address, address + op.bytes});
+    const bool is_to_global = op.stores && is_static(op);
+    if (is_to_global) stored_.push_back({address, address + op.bytes});
     effects_.change_anything |=
-        op.what == Do::SystemCall || op.what == Do::Atomic || op.what == Do::RepStore ||
-        op.what == Do::RepMove ||
-        (op.stores && !is_static(op) && op.base != kRsp && (op.base != kRbp || !framed)) ||
+        op.what == Do::Atomic || (stores_off_stack(op, framed) && !is_to_global) ||
         (op.what == Do::Lea && is_static(op) && view_.region(address).writable);
   }
 
@@ -113,7 +139,7 @@ class Survey {
     if (stub->what == Do::Nothing) stub = view_.op_at(stub->rip + stub->length);
     if (stub != &op && (stub->what != Do::Jump || stub->to.type == Arg::Immediate)) {
       way.rip = op.immediate;
-      pending_.push_back(way);
+      op.what == Do::Call ? pending_.push_back(way) : go_on(op, way);
       return true;
     }
     if (stub->to.type == Arg::Memory && is_static(*stub))
@@ -125,7 +151,9 @@ class Survey {
     way.has_called |= stub->import == Import::Ipc;
     effects_.change_anything |= way.has_called && op.what != Do::Call && stub->import < Import::Ends;
     effects_.change_anything |= stub->import < Import::Ipc;
-    effects_.jump_out |= stub->import == Import::Jumps;
+    effects_.leave |= stub->import == Import::Leaves || (stub->import == Import::Ends && way.has_told);
+    effects_.tell |= stub->import != Import::Ends;
+    if (op.what != Do::Call || stub->import >= Import::Ends) sources_.emplace(kOut, op.rip);
     return stub->import < Import::Ends;
   }
 
@@ -134,17 +162,16 @@ class Survey {
   std::vector<Span>& stored_;
   std::set<Way> seen_;
   std::deque<Way> pending_;
+  std::multimap<uint64_t, uint64_t> sources_;  // the instructions that lead to each one, within a function
   HandlerEffects effects_;
   bool uses_context_ = false;
 };
 
 }  // namespace
 
-// The crash handler is one only for signals that would dump core, which are those that Fortran gives it.
 void ThreadStart::add_handler(int signal, uint64_t handler) {
-  constexpr std::array kCrashes{SIGQUIT, SIGILL,  SIGTRAP, SIGABRT, SIGBUS,
-                                SIGFPE,  SIGSEGV, SIGXCPU, SIGXFSZ, SIGSYS};
-  if (handler != crash_handler || std::ranges::count(kCrashes, signal) == 0) handlers.push_back(handler);
+  constexpr std::array kCrashes{SIGILL, SIGABRT, SIGBUS, SIGFPE, SIGSEGV};
+  (std::ranges::count(kCrashes, signal) == 0 ? handlers : crash_handlers).push_back(handler);
 }
 
 HandlerEffects survey_handlers(View& view, const std::vector<uint64_t>& handlers, uint64_t fs_base,

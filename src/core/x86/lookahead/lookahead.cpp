@@ -31,7 +31,7 @@ struct KeptProof {
 // The inputs that differ now. Empty if some of them cannot be ignored.
 std::optional<Ignored> changes_since(const KeptProof& kept, View& view, const ThreadStart& start) {
   if (start.fs_base != kept.start.fs_base || start.rseq != kept.start.rseq ||
-      start.handlers != kept.start.handlers || start.crash_handler != kept.start.crash_handler ||
+      start.handlers != kept.start.handlers || start.crash_handlers != kept.start.crash_handlers ||
       start.general[kRsp] != kept.start.general[kRsp] || (start.flags & kDirectionFlag) != 0 ||
       std::ranges::any_of(kept.evidence.regions,
                           [&](const Region& old) { return view.region(old.start) != old; }))

@@ -12,27 +12,29 @@ Import import_named(std::string_view library, std::string_view name) {
     return list.find(" " + std::string(word) + " ") != std::string_view::npos;
   };
   if (among(name,
-            " semop semtimedop semctl semget msgsnd msgrcv msgctl msgget shmat shmdt shmctl shmget syscall "))
+            " semop semtimedop semctl semget msgsnd msgrcv msgctl msgget shmat shmdt shmctl shmget "))
     return Import::Ipc;
-  if (among(name,
-            " exit _exit abort __stack_chk_fail _gfortran_stop_string "
-            "_gfortran_stop_numeric "))
-    return Import::Ends;
+  if (among(name, " _exit _Exit abort ")) return Import::Ends;
+  if (name == "__stack_chk_fail") return Import::Unreached;
   if (among(name,
             " longjmp _longjmp siglongjmp __longjmp_chk setcontext swapcontext pthread_exit thrd_exit "
-            "__cxa_throw "))
-    return Import::Jumps;
+            "__cxa_throw exit _gfortran_stop_string _gfortran_stop_numeric kill raise "
+            "syscall "))
+    return Import::Leaves;
   if (among(name,
-            " write printf fprintf __printf_chk __fprintf_chk puts fputs fwrite fflush perror kill raise "
-            "alarm getpid unlink close "))
+            " write printf fprintf __printf_chk __fprintf_chk puts fputs fwrite fflush perror alarm getpid "
+            "unlink close "))
     return Import::Harmless;
+  if (among(name,
+            " __errno_location time gettimeofday clock_gettime getrusage setitimer ualarm wait waitpid wait3 "
+            "wait4 sem_post strlen sprintf snprintf __sprintf_chk __snprintf_chk putchar putc fputc "))
+    return Import::Returns;
   if (among(name, " signal __sysv_signal sysv_signal bsd_signal ssignal sigset ")) return Import::SetsHandler;
   if (among(name, " sigaction __sigaction sigvec ")) return Import::SetsAction;
   if (library == "libgcc_s.so.1" && among(name, " __mulsc3 __muldc3 __divsc3 __divdc3 __powisf2 __powidf2 "))
     return Import::Pure;
   if (library == "libc.so.6")
-    return among(name, " memcpy memmove ") ? Import::Copy : name == "memset" ? Import::Fill : Import::Returns;
-  if (library == "libpthread.so.0" || library == "libkeyspan.so") return Import::Returns;
+    return among(name, " memcpy memmove ") ? Import::Copy : name == "memset" ? Import::Fill : Import::None;
   if (library == "libmvec.so.1")
     return name.find("sincos") == std::string_view::npos ? Import::Pure : Import::None;
   if (library != "libm.so.6") return Import::None;

@@ -60,9 +60,8 @@ struct ThreadStart {
   uint32_t known_vectors = 0;
   std::array<std::array<uint64_t, 2>, kVectors> vectors{};  // compilers spill integers to them
   std::vector<uint64_t> handlers;                           // of signals, but for the next
-  uint64_t crash_handler = 0;  // probably ends the process, so it need not be understood in full
+  std::vector<uint64_t> crash_handlers;  // of those after which the code may not go on, even if they return
 
-  // Call once `crash_handler` is set.
   void add_handler(int signal, uint64_t handler);
   Span rseq;  // the kernel writes it
 };
@@ -87,7 +86,7 @@ enum class Stop : uint8_t {
   DataLoop,       // whose end depends on unknown data
   UnknownTarget,  // of a jump
   Instruction,
-  Handler,  // of a signal, which might jump out of the code
+  Handler,  // of a signal, which might not go back to the code
   Budget,
   Far,   // enough pages are proven
   Idle,  // it has long found no more

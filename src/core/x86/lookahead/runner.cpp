@@ -26,12 +26,12 @@ Proof Runner::prove(const ThreadStart& start, const Ignored& ignored) {
   changing_ = {start.rseq};
   if (effort_.useful) go_well_past(*effort_.useful);
   stack_ = view_.region(start.general[kRsp]);
-  // Nothing can give the rights back before a thread that has jumped out of its loop goes on. So there is no
-  // proof beside a handler that might do that.
+  // Nothing can give the rights back before a thread that has left its loop tells somebody. So there is no
+  // proof beside a handler that might do both. One that ends the process without a word is safe, since an end
+  // shows only once the rights are back.
   const HandlerEffects handlers = survey_handlers(view_, start.handlers, fs_base_, changing_);
-  if (handlers.jump_out || handlers.are_obscure ||
-      (start.crash_handler != 0 &&
-       survey_handlers(view_, {start.crash_handler}, fs_base_, changing_).jump_out))
+  const HandlerEffects crashes = survey_handlers(view_, start.crash_handlers, fs_base_, changing_);
+  if (handlers.leave || handlers.are_obscure || crashes.leave || crashes.are_obscure || crashes.tell)
     return {.stop = Stop::Handler, .steps = view_.cost()};
   if (handlers.change_anything) view_.distrust_variables();
 

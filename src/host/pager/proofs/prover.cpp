@@ -23,7 +23,6 @@ x86::ahead::ThreadStart start_of(const SleepingThread& thread) {
   start.rseq = {thread.rseq_start, thread.rseq_end};
   start.known_vectors = thread.known_vectors;
   std::memcpy(&start.vectors, thread.vectors, sizeof(start.vectors));
-  if (is_function(thread.handlers[SIGSEGV - 1])) start.crash_handler = thread.handlers[SIGSEGV - 1];
   for (int signal = 1; signal <= std::ssize(thread.handlers); ++signal) {
     const uint64_t handler = thread.handlers[signal - 1];
     const bool is_libcs =
