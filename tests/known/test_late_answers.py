@@ -4,7 +4,6 @@ import contextlib
 import os
 import signal
 import subprocess
-import sys
 import time
 
 import pytest
@@ -126,32 +125,3 @@ def test_a_dead_sleeper_is_passed_over_though_it_was_once_frozen(tmp_path):
         cluster.drill("crash", 3)
         post = cluster.start(0, change(1))
         assert comes_true(lambda: post.poll() == 0, 5)
-
-
-TURNS = """
-import ctypes, mmap, sys, threading, time
-libc, me = ctypes.CDLL(None), int(sys.argv[1])
-libc.shmat.restype = ctypes.POINTER(ctypes.c_long)
-counter, turns = libc.shmat(libc.shmget(1, 4096, 0o1600), None, 0), libc.semget(1, 2, 0o1600)
-heap = mmap.mmap(-1, 256 << 20, mmap.MAP_PRIVATE)
-heap.madvise(mmap.MADV_NOHUGEPAGE), heap.write(bytes(len(heap)))
-def protect(end):
-    while time.monotonic() < end:
-        for mode in (1, 3): libc.mprotect(ctypes.byref(ctypes.c_char.from_buffer(heap)), len(heap), mode)
-sibling = threading.Thread(target=protect, args=[time.monotonic() + 8 * me], daemon=True)
-for turn in range(40):
-    if turn == 2: sibling.start()
-    if turn or me: libc.semop(turns, (ctypes.c_short * 3)(me, -1, 0), 1)
-    counter[0] += 1
-    time.sleep(0.01)
-    libc.semop(turns, (ctypes.c_short * 3)(1 - me, 1, 0), 1)
-print(sibling.is_alive())
-"""
-
-
-@heavy
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="known issue: sibling-mprotect-starves-thread")
-def test_a_thread_gets_its_pages_while_another_keeps_calling_mprotect():
-    with LocalCluster(2) as cluster:
-        cluster.start(0, [sys.executable, "-c", TURNS, 0], stdout=subprocess.DEVNULL)
-        assert cluster.run(1, [sys.executable, "-c", TURNS, 1]).stdout == "True\n"

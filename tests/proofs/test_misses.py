@@ -23,7 +23,7 @@ def misses(cluster):
     ("record.f", "-O2"), ("openmp.c", "-O3"), ("openmp3d.f", "-O2"),
     ("sponge.c", "-O3 -mtune=znver3"), ("fd3d.f", WIDEST), ("openmp3d.f", WIDEST),
     ("sponge.c", "-O2 -static"), ("fd3d.f", "-O2 -static"), ("gain.c", "-O2 -static"), ("copies.c", "-O2 -static"),
-    ("record.f", "-O2 -static"),
+    ("record.f", "-O2 -static"), ("noted.c", "-O2 -static"),
 ])
 def test_a_sweep_waits_for_few_of_its_pages(cluster, kernel, flags, tmp_path):
     command = [build(kernel, flags, tmp_path), STEPS, 1501, 700, 0]

@@ -91,6 +91,9 @@ struct task_struct {
   struct list_head children;
   struct list_head ptraced;
   void* io_uring;
+  unsigned ptrace;
+  struct task_struct* parent;  // its tracer, if it has one
+  char comm[16];
 };
 struct rseq_data {
   void* usrptr;
@@ -209,6 +212,12 @@ static __always_inline void find_other_writers(const struct task_struct* task) {
   }
 }
 
+static __always_inline int has_debugger(const struct task_struct* task) {
+  char tracer[16] = {};
+  BPF_CORE_READ_STR_INTO(&tracer, task, parent, comm);
+  return BPF_CORE_READ(task, ptrace) != 0 && bpf_strncmp(tracer, 7, "keyspan") != 0;
+}
+
 static __always_inline void read_the_rest(struct task_struct* task) {
   const char* actions =
       (const char*)BPF_CORE_READ(task, sighand) + bpf_core_field_offset(struct sighand_struct, action);
@@ -217,6 +226,7 @@ static __always_inline void read_the_rest(struct task_struct* task) {
                           actions + i * bpf_core_type_size(struct k_sigaction));
   read_vectors(task);
   find_other_writers(task);
+  call.thread.has_debugger = has_debugger(task);
 }
 
 SEC("iter/task") int read_thread(struct bpf_iter__task* context) {

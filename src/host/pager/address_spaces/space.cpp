@@ -18,6 +18,9 @@ namespace {
 // More than the threads of a process can have under way at once.
 constexpr size_t kMostShifts = 1 << 14;
 
+// One hold of the lock causes only one, however long it is.
+constexpr unsigned kMostRefusals = 3;
+
 PageRange page_numbers(uint64_t address, uint64_t length) {
   return {address / kPageSize, length / kPageSize};
 }
@@ -166,12 +169,25 @@ int Space::grant(const Mapping& mapping, PageIndex page, PageRange range, Access
   range = overlap(range, mapping.pages());
   if (range.count == 0) return 0;
   if (!is_settled() || userfault_.is_late()) return EAGAIN;
+  if (refusals_ >= kMostRefusals) return grant_in_turn(mapping, std::max(page, range.first), access);
   note_mapping(mapping.segment, range);
   const int error = prepare(mapping, page, range, access).make(userfault_, poisoned_);
+  refusals_ = error == EAGAIN ? refusals_ + (userfault_.is_late() ? 1 : 0) : 0;
   if (error != ENOENT || range.count == 1) return error;
   want_survey();
   page = std::max(page, range.first);
   return grant(mapping, page, {page, 1}, access);
+}
+
+// A thread that keeps taking the lock has it again before any request that first waits for it to be free. So
+// this one stands in the lock's queue. Like any late mapping, it keeps its page on the node until it returns.
+int Space::grant_in_turn(const Mapping& mapping, PageIndex page, Access access) {
+  refusals_ = 0;
+  note_mapping(mapping.segment, {page, 1});
+  return userfault_.map_in_turn([grant = prepare(mapping, page, {page, 1}, access)](Userfault& userfault) {
+    RangeSet none;  // a page that stays listed as poisoned is only mapped once more
+    return grant.make(userfault, none);
+  });
 }
 
 bool Space::grant_aside(os::Workers& workers, const Mapping& mapping, PageIndex page,

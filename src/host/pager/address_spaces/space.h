@@ -148,6 +148,7 @@ class Space {
 
   Grant prepare(const Mapping& mapping, pages::PageIndex page, pages::PageRange range, pages::Access access);
   void want_survey();
+  int grant_in_turn(const Mapping& mapping, pages::PageIndex page, pages::Access access);
   void note_mapping(pages::SegmentId segment, pages::PageRange range);
 
   void move_poison(const Shift& shift);
@@ -168,6 +169,7 @@ class Space {
   uint64_t runs_version_ = 0;
   WritablePages writable_;
   PageTables tables_;
+  unsigned refusals_ = 0;  // grants in a row that found the lock taken
   RangeSet poisoned_;  // by address / kPageSize
   uint64_t next_poisoned_ = 0;
 };

@@ -102,6 +102,16 @@ bool Userfault::map_aside(os::Workers& workers, std::function<void(Userfault&)> 
   return true;
 }
 
+int Userfault::map_in_turn(std::function<int(Userfault&)> requests) {
+  if (is_late()) return EAGAIN;
+  Userfault direct = *this;
+  direct.direct_ = true;
+  const std::optional<int> error =
+      bounded_([direct, requests = std::move(requests)]() mutable { return requests(direct); });
+  late_to_map_ = !error;
+  return error.value_or(EAGAIN);
+}
+
 int Userfault::control(unsigned long request, void* argument) {
   return ioctl(fd(), request, argument) == 0 ? 0 : errno;
 }

@@ -52,6 +52,9 @@ class Userfault {
   // False if other threads of the program might need this descriptor meanwhile.
   bool map_aside(os::Workers& workers, std::function<void(Userfault&)> requests, uint64_t address);
 
+  // Makes requests that give access to pages, though they may have to wait for the lock and so be late.
+  int map_in_turn(std::function<int(Userfault&)> requests);
+
   // A call is waiting for the program. It may yet take effect, and all others are refused meanwhile.
   bool is_late() const { return bounded_.is_late(); }
 

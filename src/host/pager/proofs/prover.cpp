@@ -71,8 +71,9 @@ void Prover::prove(const pages::Fault& fault, Space& space, HostThread host, uid
     if (!plan) return done_(fault, Prospect());
   }
   const std::optional<SleepingThread> start = thread.registers.read_fully(address);
-  // A system call is bound to write nothing: a read can fail, or its file shrink, at any page.
-  if (!start || start->in_call != 0) return done_(fault, Prospect());
+  // A system call is bound to write nothing: a read can fail, or its file shrink, at any page. Nor is a
+  // thread whose debugger can stop it anywhere, and change its registers and variables.
+  if (!start || start->in_call != 0 || start->has_debugger != 0) return done_(fault, Prospect());
   const bool is_stalled =
       std::ranges::any_of(jobs_, [&](const auto& job) { return job->fault.thread == fault.thread; });
   if (!plan || is_stalled || std::ranges::count(jobs_, user, &Job::user) >= kMostJobsOfAUser)
