@@ -794,6 +794,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [`space list` counted sleeping senders against the quota](bugs/list-charges-sleepers-to-quota.md)
 - [A snapshot's second try waited for writers that had no gate](bugs/new-segments-defeat-snapshot.md)
 - [A handler that ends its process leaves a loop's pages at risk](bugs/ended-loop-risks-pages.md)
+- [The page of a store that a handler never returns to is at risk](bugs/jumped-store-risks-page.md)
 - [An exit did not wait for a private run that was on its way](bugs/exit-passes-private-run.md)
 - [A store to a hot page landed after a sibling's mprotect](bugs/hot-store-passes-mprotect.md)
 - [Forgetting the only listed machine left it out of service](bugs/forgotten-only-voter-stays-out.md)

@@ -26,3 +26,6 @@ After stores to 100 pages, it is 198.
 Counting only pages that hold data would miss those that were read, which Linux counts. So the two cheap ways failed. The exact one is possible, with a fill that is 20 times slower, and has not been built.
 
 The tests of the first two are in `tests/clients/test_listings.py`. `test_known_issues.py` has expected failures for `shm_rss` and the rest of `shm_nattch`.
+
+## A later look
+Both were read again, and nothing was built. The rest of `shm_nattch` needs each call's range or each piece's earlier protection. The shim reports an `mprotect` by a fault that carries no arguments, and the survey sees only boundaries. `shm_rss` needs a new report from every node. Neither is a small change.

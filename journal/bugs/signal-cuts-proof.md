@@ -19,4 +19,4 @@ A signal can also take a thread out of one page's fault, [whose right then came 
 | Give the rights back when a BPF hook sees the signal | The thread runs on meanwhile, and can tell others before the shard has heard. |
 | Put the shim before each handler, to wait for that | Static programs would need the tracer for it, and a fast timer would save every page at each tick. |
 
-**What is left** is the known issue `ended-loop-risks-pages`. A proof is still made beside a handler that ends the process, and beside a crash handler (that of SIGSEGV) which is not seen to jump, since every Fortran program has one. It also cannot foresee a fatal signal, an asynchronous cancellation, or a handler that another thread sets later.
+**What was left** became [`ended-loop-risks-pages`](ended-loop-risks-pages.md), which was fixed later. A proof was still made beside a handler that ends the process, and beside a crash handler (that of SIGSEGV) which is not seen to jump, since every Fortran program has one. It also cannot foresee a fatal signal, an asynchronous cancellation, or a handler that another thread sets later.

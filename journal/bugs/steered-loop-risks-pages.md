@@ -14,4 +14,19 @@ It was not kept, since it would withdraw all that the manual says of fast writes
 
 **Test.** `test_a_loop_that_another_process_cuts_short_writes_what_is_claimed` in `proofs.claims` is expected to fail. It shows the wrong claim, and does not crash a node.
 
-**After the work on handlers.** [That fix](ended-loop-risks-pages.md#a-fix-that-is-built-but-not-merged) does not reach this bug. The filter could hold `ptrace` and `process_vm_writev` until the target's rights are back, but only for a writer inside Keyspan, and not for `/proc/PID/mem`. That was not built.
+**After the work on handlers.** [That fix](ended-loop-risks-pages.md#a-large-fix-that-was-not-kept) does not reach this bug. The filter could hold `ptrace` and `process_vm_writev` until the target's rights are back, but only for a writer inside Keyspan, and not for `/proc/PID/mem`. That was not built.
+
+## Narrowed: no proof under a debugger
+A thread that has any tracer but Keyspan's own now gets no proof. The BPF program that reads its registers also reads its tracer's name.
+
+**Test.** In `memory.ended_loops`, a traced loop stops at a signal, its tracer says so, and the node crashes. Pages were lost before. `noted.c` in `proofs.misses` shows that a static program with a handler keeps its proofs.
+
+**Cost.** Under `gdb` or `strace`, a sweep waits for each saved page.
+
+**What remains** needs nothing to be set up before the proof: `process_vm_writev`, `/proc/PID/mem`, a debugger that attaches in the loop, an asynchronous cancellation, and a handler that another thread sets in the loop. The last two were only in [the journal](signal-cuts-proof.md), and are now in the row. Only the first has a test.
+
+| Attempt | Result |
+|---|---|
+| Trust every process's memory only as far as a threaded one's | Built, in one line. Eight of the 17 sweeps in `proofs.misses` lost their proofs, five of the six static ones among them. It is not exact either, since it still trusts stack slots and registers. No steered loop was run with it, and it was not kept. |
+| Use the hook that ends a silence when another process stores | Read, not built. It is a tracepoint, which cannot hold the writer. |
+| Have the writer's shim ask for a save, as a direct write does | Read, not built. A save after the store is too late, since the target can tell first. One before it leaves time for a new proof. So the agent would have to bar the target's proofs, take back its rights and only then answer, which is a new request, and a filter rule for static writers. |

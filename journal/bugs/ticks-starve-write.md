@@ -14,4 +14,4 @@
 
 **Rejected.** Running the store at its shard works only for some instructions. Asking the prover whether the handlers return leaves interpreters starving. The same address alone does not show a return, since a program may jump out and then try again.
 
-**What is left,** under `ended-loop-risks-pages`. If a handler returns to a store several times and then jumps, that page stays at risk through as many calls, or for 200 ms.
+**What is left,** under [`jumped-store-risks-page`](jumped-store-risks-page.md). If a handler returns to a store several times and then jumps, that page stays at risk through as many calls, or for 200 ms.

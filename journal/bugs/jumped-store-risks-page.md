@@ -1,0 +1,14 @@
+# The page of a store that a handler never returns to is at risk
+
+This is open, as `jumped-store-risks-page`. It was found by reading, and was the last sentence of the row [`ended-loop-risks-pages`](ended-loop-risks-pages.md), with no test of its own.
+
+**How it shows.** With 20 ms of delay, an alarm's handler jumps out of a store that waits for its right. The program prints a line 150 ms later, and its agent is killed. The page, which it never wrote, then gives SIGBUS: three runs of three.
+
+**Cause.** No proof is involved. The request has left before the signal comes, and the shard records the right as it grants it. The kernel takes the thread out of its fault without telling the agent, which learns of that only at the thread's next call.
+
+| Idea, not built | What stands against it |
+|---|---|
+| When the grant comes, give it back at once if the thread has gone | It shortens the risk to a round trip, and does not end it. A handler that does return would [starve its store](ticks-starve-write.md) again. |
+| Hold the handler until the request is settled | It is exact. It needs the guard before every handler to wait for the agent, and the tracer for static programs, which is the large fix that was not kept and more. |
+
+**Test.** The expected failure in `tests/memory/test_ended_loops.py`.
