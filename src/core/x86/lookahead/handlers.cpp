@@ -56,7 +56,7 @@ class Survey {
     bool framed = false;                                  // rbp is known to point into the stack
     bool has_context = true;                              // rdx still points to the saved registers
     bool has_called = false;                              // System V, which may store through any pointer
-    bool has_told = false;  // may have shown anybody that it runs
+    bool has_told = false;                                // may have shown anybody that it runs
     std::optional<uint64_t> rsi;                          // if it is a constant
     std::pair<uint8_t, uint64_t> latest{kNoRegister, 0};  // another register that has just got one
 
@@ -128,9 +128,8 @@ class Survey {
     const uint64_t address = op.displacement + (op.fs ? fs_base_ : 0);
     const bool is_to_global = op.stores && is_static(op);
     if (is_to_global) stored_.push_back({address, address + op.bytes});
-    effects_.change_anything |=
-        op.what == Do::Atomic || (stores_off_stack(op, framed) && !is_to_global) ||
-        (op.what == Do::Lea && is_static(op) && view_.region(address).writable);
+    effects_.change_anything |= op.what == Do::Atomic || (stores_off_stack(op, framed) && !is_to_global) ||
+                                (op.what == Do::Lea && is_static(op) && view_.region(address).writable);
   }
 
   // Returns whether its target may come back.

@@ -11,8 +11,7 @@ Import import_named(std::string_view library, std::string_view name) {
   const auto among = [](std::string_view word, std::string_view list) {
     return list.find(" " + std::string(word) + " ") != std::string_view::npos;
   };
-  if (among(name,
-            " semop semtimedop semctl semget msgsnd msgrcv msgctl msgget shmat shmdt shmctl shmget "))
+  if (among(name, " semop semtimedop semctl semget msgsnd msgrcv msgctl msgget shmat shmdt shmctl shmget "))
     return Import::Ipc;
   if (among(name, " _exit _Exit abort ")) return Import::Ends;
   if (name == "__stack_chk_fail") return Import::Unreached;

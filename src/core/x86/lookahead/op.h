@@ -35,9 +35,9 @@ enum class Import : uint8_t {
   Harmless,
   SetsHandler,  // to its second argument
   SetsAction,
-  Ends,  // the process, and tells nobody first
+  Ends,       // the process, and tells nobody first
   Unreached,  // in a sound program
-  Leaves  // may never return, and others may learn of that
+  Leaves      // may never return, and others may learn of that
 };
 
 struct Arg {

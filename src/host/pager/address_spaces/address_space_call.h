@@ -48,7 +48,7 @@ struct SleepingThread {
   __u64 vectors[32][2];  // their low 16 bytes
   __u32 known_vectors;
   __u8 has_transfers;  // it has set up a way for the kernel or a device to write its memory between its calls
-  __u8 has_debugger;  // any tracer but Keyspan's own
+  __u8 has_debugger;   // any tracer but Keyspan's own
   __u64 rseq_start;    // where the kernel keeps telling it which processor it is on
   __u64 rseq_end;
 };

@@ -170,7 +170,7 @@ class Space {
   WritablePages writable_;
   PageTables tables_;
   unsigned refusals_ = 0;  // grants in a row that found the lock taken
-  RangeSet poisoned_;  // by address / kPageSize
+  RangeSet poisoned_;      // by address / kPageSize
   uint64_t next_poisoned_ = 0;
 };
 
