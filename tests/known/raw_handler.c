@@ -22,6 +22,7 @@ static void* interfere(void* unused) {
 int main(void) {
   signal(SIGUSR1, handle);
   syscall(SYS_rt_sigaction, SIGUSR1, NULL, action, 8);
+  action[0] = (long)handle;  // in place of the guard that the shim gave it
   dprintf(1, "ready\n");
   getchar();
   pthread_t thread;
