@@ -79,6 +79,15 @@ def test_a_shutdown_names_the_nodes_that_it_cannot_reach():
         eventually(lambda: [is_dead(agent) for agent in agents] == [True, True, True, False])
 
 
+def test_a_shutdown_reaches_a_suspect_that_no_council_is_left_to_clear(tmp_path):
+    with configured(tmp_path, 4, "lease_ms = 60000\n") as cluster:
+        agents = [agent_pid(cluster, node) for node in range(4)]
+        cluster.drill("cut", 3, "--one-way")
+        eventually(lambda: cluster.ask_agent(0, "status")["nodes"][3]["state"] == "suspected")
+        cluster.keyspan("shutdown", "--node", 0, check=False)
+        assert comes_true(lambda: all(map(is_dead, agents)), PATIENCE)
+
+
 def test_the_start_after_a_shutdown_that_missed_nodes_has_no_lost_shards():
     with LocalCluster(5) as cluster:
         voters = [agent_pid(cluster, node) for node in range(3)]

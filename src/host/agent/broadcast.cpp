@@ -17,20 +17,22 @@ struct PeerMessage {
 }  // namespace
 
 void Broadcast::ask(const Json& question, Duration patience, Reply done, NodeId only) {
-  begin(question, patience, std::move(done), only, false);
+  ask_those([](const Member& member) { return !member.suspected; }, question, patience, std::move(done),
+            only);
 }
 
 void Broadcast::ask_suspects_too(const Json& question, Duration patience, Reply done, NodeId only) {
-  begin(question, patience, std::move(done), only, true);
+  ask_those([](const Member& member) { return member.incarnation != kNoIncarnation; }, question, patience,
+            std::move(done), only);
 }
 
-void Broadcast::begin(const Json& question, Duration patience, Reply done, NodeId only, bool asks_suspects) {
+void Broadcast::ask_those(bool (*is_asked)(const Member&), const Json& question, Duration patience,
+                          Reply done, NodeId only) {
   Round& round = open_[++last_number_];
   round.deadline = clock_.now() + patience;
   round.done = std::move(done);
   for (const auto& [id, member] : node_.map().members) {
-    const bool may_answer = asks_suspects ? member.incarnation != kNoIncarnation : !member.suspected;
-    if (!may_answer || (only != kNoNode && id != only)) continue;
+    if (!is_asked(member) || (only != kNoNode && id != only)) continue;
     round.awaited.emplace(id, member.incarnation);
     send_peer_message(node_, id, Subject::Broadcast,
                       encode(PeerMessage{last_number_, false, question.dump()}));

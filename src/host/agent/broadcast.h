@@ -28,6 +28,8 @@ class Broadcast {
   void ask(const Json& question, Duration patience, Reply done, NodeId only = kNoNode);
   // This also waits for suspected nodes, until they are back or expelled.
   void ask_suspects_too(const Json& question, Duration patience, Reply done, NodeId only = kNoNode);
+  void ask_those(bool (*is_asked)(const Member&), const Json& question, Duration patience, Reply done,
+                 NodeId only = kNoNode);
 
   void on_peer_message(NodeId from, const Bytes& peer_message);
   void on_map_changed();  // no round waits for a node that has been expelled, even if it is back
@@ -42,7 +44,6 @@ class Broadcast {
     Reply done;
   };
 
-  void begin(const Json& question, Duration patience, Reply done, NodeId only, bool asks_suspects);
   void answer(NodeId asker, uint64_t number, const std::string& question);
   void finish(uint64_t number);
 

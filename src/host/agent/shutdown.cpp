@@ -16,6 +16,9 @@ constexpr Duration kLinger = 2s;
 
 constexpr char kNoteName[] = "shut-down";
 
+// Suspects are told too, since the shutdown ends the council that would clear them.
+bool may_answer(const Member& member) { return !member.suspected || member.incarnation != kNoIncarnation; }
+
 }  // namespace
 
 void write_shutdown_note(const std::filesystem::path& data_dir, NodeId node) {
@@ -49,20 +52,19 @@ Broadcast::Json Shutdown::obey() {
 bool Shutdown::advance() {
   if (operators_.empty()) return clock_.now() >= ends_at_;
   if (!std::exchange(asking_, true))
-    broadcast_.ask({{"command", "shutdown"}, {"user", 0}, {"is_saved", is_saved_}}, kRound,
-                   std::bind_front(&Shutdown::on_answers, this));
+    broadcast_.ask_those(may_answer, {{"command", "shutdown"}, {"user", 0}, {"is_saved", is_saved_}}, kRound,
+                         std::bind_front(&Shutdown::on_answers, this));
   return false;
 }
 
-// A round passes over nodes that are suspected just then, so there may be several.
+// Members come and go meanwhile, so there may be several rounds.
 void Shutdown::on_answers(const Broadcast::Json& answers) {
   asking_ = false;
   for (const Broadcast::Json& answer : answers) confirmed_.insert(answer.value("id", kNoNode));
   std::vector<std::string> silent;
   for (const auto& [node, member] : node_.map().members) {
     if (confirmed_.contains(node)) continue;
-    const bool may_answer = !member.suspected || member.incarnation != kNoIncarnation;
-    if (may_answer && clock_.now() < give_up_at_) return;
+    if (may_answer(member) && clock_.now() < give_up_at_) return;
     silent.push_back(member.name);
   }
   std::ranges::sort(silent);
