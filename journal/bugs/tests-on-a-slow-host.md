@@ -26,3 +26,16 @@ Such a round now goes on to the check of a death, which it used to skip, so the 
 
 Three such runs failed seven tests in all. Two were bugs: [a lost line](sigbus-outruns-its-line.md), and a loser's right to write. `cli.recovery` found no pair of chains to lose, and now waits for its shards to come to rest; that cause is inferred.
 These failed once each and were not traced: a head that never moved in `test_patterns_in_bad_weather`, a proof that was not made in `proofs.misses`, a voter that outlived a shutdown in `cli.late_stops`, and a killed sleeper that left its message in `clients.ends`. A node that was suspected for lack of a core would explain the last two.
+
+## Three of them traced
+
+**`cli.late_stops`.** The likely cause is a bug: [a shutdown never told a suspected node](shutdown-skips-suspect.md).
+
+**`clients.ends`.** The test was wrong. Its cut of 30 ms also lasts while one command ends and another starts. With six copies and six busy loops on one core, a node was suspected in 175 cases of 234, and 2 failed.
+A sleeper on a suspected node is passed over, as the guarantees say. Without that load, cuts of 0.03 and 0.15 s passed, and those of 0.3, 0.5 and 0.8 s left the message in its queue.
+The two tests that need a brief cut now play a failed round again, but only if the council's log shows such a suspicion during it. All 234 cases then passed under the same load, and a planted failure with no suspicion counted at once.
+
+Another case failed once in three runs on one core, when its cut of 1 s outlasted the lease. It now has the long lease.
+
+**`test_patterns_in_bad_weather`.** It is the limit above, and the test is unchanged. Two copies on one core both saw no head move. A serial caller beside the test's job made 50 to 98 calls a second on one core, and the head moved once in 27 s.
+On the four cores that the test is given it made 378 to 635, and the head had moved at eight of nine looks. More callers would hide that, but the faults would then meet no moving head.

@@ -5,6 +5,7 @@ The victim's node is cut off for a moment, so that news which comes too early ov
 
 import ast
 import contextlib
+import functools
 import itertools
 import os
 import select
@@ -19,7 +20,7 @@ from pathlib import Path
 
 import pytest
 from localcluster import BareKernel, LocalCluster, eventually
-from support import runs_no_further
+from support import log, runs_no_further
 
 VICTIM, OBSERVER = 3, 0
 KEYS = itertools.count(1)
@@ -164,6 +165,11 @@ class World:
         if self.is_cluster:
             found = lambda: self.machines.ask_agent(OBSERVER, "objects")["objects"]  # noqa: E731
             eventually(lambda: any(s["pid"] == sleeper.pid for object in found() for s in object.get("sleepers", [])))
+
+    def news_of_suspicion(self):
+        """How often the council has begun or ceased to suspect the victim's node."""
+        logs = "".join(log(self.machines, node) for node in range(self.machines.nodes) if self.is_cluster)
+        return logs.count(f"node{VICTIM} is suspected") + logs.count(f"node{VICTIM} answers again")
 
     @contextlib.contextmanager
     def overtaking(self, call):
@@ -374,8 +380,29 @@ def test_a_counted_sleeper_sees_a_zero_that_passed_while_its_stalled_node_froze(
     assert world.observer.result() == (0, 0)
 
 
+def needs_a_brief_cut(test):
+    """On busy cores a cut can last until its node is suspected, and then a sleeper there is rightly passed over.
+
+    Such a round is played again. Any other failure counts at once.
+    """
+
+    @functools.wraps(test)
+    def play(world, **options):
+        for rounds_left in reversed(range(10)):
+            before = world.news_of_suspicion()
+            try:
+                return test(world, **options)
+            except AssertionError:
+                if world.news_of_suspicion() == before or not rounds_left:
+                    raise
+            world.victim = world.spawn(VICTIM)
+
+    return play
+
+
 @pytest.mark.parametrize("how", ["kill", "stop", "group", "term", "exit", "exec"])
 @pytest.mark.parametrize("kind", ["message", "value"])
+@needs_a_brief_cut
 def test_any_sleeper_keeps_what_it_was_served(world, kind, how):
     victim, neighbour = world.victim, world.spawn(VICTIM)
     id = world.set(0) if kind == "value" else world.make("libc.msgget({key}, 0o1600)")
@@ -398,6 +425,7 @@ def test_any_sleeper_keeps_what_it_was_served(world, kind, how):
     assert world.observer(left) in ("EAGAIN", "ENOMSG")
 
 
+@needs_a_brief_cut
 def test_a_sleeper_that_is_stopped_as_it_is_served_gets_no_error(world):
     id = world.set(0)
     world.victim.begin(f"semop({id}, (0, -1, 0))")
@@ -650,6 +678,7 @@ def test_a_send_on_its_way_gets_no_later_room_while_another_senders_node_is_paus
         world.machines.drill("resume", 1)
 
 
+@pytest.mark.parametrize("machines", ["kernel", "long lease"], indirect=True)
 def test_a_receiver_that_was_passed_over_takes_the_lowest_type(world):
     id = world.make("libc.msgget({key}, 0o1600)")
     world.victim.begin(f"msgrcv({id}, type=-3)")
