@@ -21,14 +21,14 @@ static void* wait_on(void* word) {
 int main(int argc, char** argv) {
   if (argc != 2) return 2;
   const int waits = argv[1][0] == 'w';
-  int* words = waits ? shmat(shmget(IPC_PRIVATE, kCount * sizeof(int), 0600), NULL, 0) : NULL;
+  char(*pages)[4096] = waits ? shmat(shmget(IPC_PRIVATE, kCount * sizeof *pages, 0600), NULL, 0) : NULL;
   pthread_attr_t small;
   pthread_attr_init(&small);
   pthread_attr_setstacksize(&small, 64 << 10);
   pthread_barrier_init(&start, NULL, waits ? kCount + 1 : 1);
   for (int i = 0; i < kCount; ++i) {
     pthread_t thread;
-    if (waits && pthread_create(&thread, &small, wait_on, words + i) != 0) return 1;
+    if (waits && pthread_create(&thread, &small, wait_on, pages + i) != 0) return 1;
     if (!waits && fork() == 0) return pause();
   }
   puts("ready");

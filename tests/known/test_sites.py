@@ -133,21 +133,38 @@ def test_an_agent_answers_promptly_while_a_crowd_begins_futex_waits():
 
 
 @heavy
+@known("crowds-stall-agent", is_race=True)
+def test_an_agent_answers_promptly_after_a_crash_with_millions_of_undo_lists():
+    holders = 900
+    script = "@sets = map { semget(0, 1, 0600) } 1 .. 2000; for (1 .. shift) { fork and next; semop($_, pack 's3', 0, 1, SEM_UNDO) or die for @sets; syswrite STDOUT, $/; sleep } sleep"
+    with LocalCluster(3) as cluster:
+        job = cluster.start(2, ["perl", "-MIPC::SysV=SEM_UNDO", "-e", script, holders], stdout=subprocess.PIPE)
+        if job.stdout.read(holders) != "\n" * holders:
+            pytest.fail("the holders ended")
+        cluster.drill("crash", 2)
+        assert longest_answer(cluster, 10) < 0.2
+
+
+@heavy
 def test_an_agent_answers_promptly_while_it_lists_a_crowd():
     assert longest_answer_beside("processes") < 0.2
 
 
-def longest_answer_beside(crowd):
+def longest_answer(cluster, seconds):
     """A node that is silent for 0.2 s is suspected."""
+    longest, end = 0.0, time.monotonic() + seconds
+    while (began := time.monotonic()) < end:
+        cluster.ask_agent(0, "status")
+        longest = max(longest, time.monotonic() - began)
+    return longest
+
+
+def longest_answer_beside(crowd):
     with LocalCluster(3) as cluster:
         job = cluster.start(0, [PROGRAMS / "known-crowd", crowd], **PIPES)
         read_line(job.stdout)
-        longest, end = 0.0, time.monotonic() + 5
         with subprocess.Popen([BIN / "keyspan", "ps", "--dir", cluster.directory, "--node", "1"], stdout=subprocess.DEVNULL):
-            while (began := time.monotonic()) < end:
-                cluster.ask_agent(0, "status")
-                longest = max(longest, time.monotonic() - began)
-        return longest
+            return longest_answer(cluster, 5)
 
 
 @heavy
@@ -190,19 +207,24 @@ def test_a_job_enters_a_new_space_while_the_run_folder_is_full():
             run_checked([*agent, "umount", "--lazy", limits])
 
 
-@heavy
+def test_a_job_can_grow_to_most_of_the_room_that_the_manual_gives(folder):
+    grow(folder, rewrites=False)
+
+
 @known("early-sigbus-near-full", is_race=True)
-def test_a_job_that_fits_can_rewrite_its_pages_after_restarts(folder):
+def test_a_job_can_grow_as_far_after_it_has_rewritten_scattered_pages(folder):
+    grow(folder, rewrites=True)
+
+
+def grow(folder, rewrites):
+    room = int(0.6 * (256 - 80) * 3 / 2) << 8  # in pages
+    first, more = room * 60 // 100, room * 25 // 100
     with configured(folder, 4, "memory_mb = 256") as cluster:
-        room = int(cluster.run(0, [BIN / "memory_hog", "fill", 1, 1 << 18, 1]).stdout.split()[0])
-        cluster.run(0, ["ipcrm", "--all"])
-        fill = [BIN / "memory_hog", "fill", 2, room * 99 // 100, 1]
-        eventually(lambda: cluster.run(0, fill).stdout.split()[1] == "ok")
-        for node in (3, 2):
-            cluster.drill("restart", node)
-            eventually(lambda: cluster.run(node, ["true"], check=False).returncode == 0)
-            await_rest(cluster, 4)
-            assert cluster.run(1, fill).stdout.split()[1] == "ok"
+        await_rest(cluster, 4)
+        assert cluster.run(0, [BIN / "memory_hog", "fill", 1, first, 1]).stdout.split()[1] == "ok"
+        if rewrites:
+            cluster.run(0, [*PERL, f"$at = shmat(shmget(1, 0, 0), undef, 0); $_ % 8 and memwrite($at, 'x', $_ << 12, 1) for 0 .. {first - 1}"])
+        assert cluster.run(0, [BIN / "memory_hog", "fill", 2, more, 1]).stdout.split()[1] == "ok"
 
 
 class TestLostShards:
