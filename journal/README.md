@@ -637,6 +637,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A saving shutdown succeeded after its holds had ended](bugs/save-outlives-its-hold.md)
 - [A hung writer kept every job paused](bugs/save-waits-for-hung-writer.md)
 - [A saving shutdown missed a semop that an undo had woken](bugs/shutdown-misses-semop.md)
+- [A shutdown never told a suspected node](bugs/shutdown-skips-suspect.md)
 - [A snapshot deleted other files](bugs/snapshot-deletes-other-files.md)
 - [A snapshot filled another user's file](bugs/snapshot-fills-others-file.md)
 - [A snapshot had older settings than objects](bugs/snapshot-has-old-settings.md)
@@ -760,6 +761,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [On Linux 6.12 a dump ended at seven lost pages in a row](bugs/dump-stops-at-lost-pages.md)
 - [A node that refuses new connections is expelled without hearing so](bugs/knock-cuts-council.md)
 - [Checks that had been loosened, or had stopped reaching their subject](bugs/checks-made-strict-again.md)
+- [A second look at the checks that changed after 0.6.0](bugs/second-look-at-eased-checks.md)
 - [`io_submit` read the wrong bytes of a forwarded file, and was then refused](bugs/spread-aio-wrong-bytes.md)
 - [A stand-in lost a SIGALRM for its worker](bugs/spread-alarm-is-swallowed.md)
 - [`copy_file_range` failed on a forwarded file](bugs/spread-copy-range-refused.md)

@@ -51,6 +51,11 @@ def test_a_firewall_passes_only_udp_to_one_node(scenario, who):
 def test_a_node_that_can_dial_but_not_be_dialled_is_the_one_to_go(make_cluster):
     """It leads the council, so that a tie would spare it. With no load, only one node misses it."""
     cluster = make_cluster(nodes=5)
+
+    def incarnations():
+        return {node["name"]: node["incarnation"] for node in cluster.ask_agent(4, "status")["nodes"]}
+
+    before = incarnations()
     cluster.run(4, ["perl", "-e", "defined msgget $_, 01600 or die for 1..60"])
     (leader,) = (node for node in cluster.status()["nodes"] if node["leader"])
     key = next(queue["key"] for queue in cluster.ask_agent(3, "objects")["objects"]
@@ -60,6 +65,8 @@ def test_a_node_that_can_dial_but_not_be_dialled_is_the_one_to_go(make_cluster):
     # No piece of the text passes in a data packet either, so the send waits for the dispute's end.
     run_checked([*inside(cluster, "nft"), f"add rule ip wall in ip daddr {host} udp length > 400 @th,64,8 2 drop"])
     cluster.run(4, ["perl", "-e", f"msgsnd msgget({key}, 0), pack('q a6000', 1), 0 or die $!"], timeout=120)
+    wait_for("the leader's expulsion", lambda: incarnations()[leader["name"]] != before[leader["name"]])
+    assert [name for name, now in incarnations().items() if now != before[name]] == [leader["name"]]
 
 
 def send_large_messages(cluster, node):
