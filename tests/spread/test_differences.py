@@ -94,3 +94,32 @@ def test_a_kill_through_a_pidfd_spares_a_workers_children(cluster, folder):
         os.close(deliver); pidfd_send_signal(os.pidfd_open(pid), SIGKILL); wait(pid)
         os.write(give, b"x"); say(read_all(results))
     """)
+
+
+@known("spread-pipe-other-end-loses-data")
+def test_an_input_pipe_that_is_opened_for_writing_takes_bytes(cluster, folder):
+    agree(cluster, folder, """
+        out, into = os.pipe()
+        wait(start("os.write(os.open('/dev/stdin', os.O_WRONLY), b'token')", lambda: os.dup2(out, 0)))
+        os.close(into); say(read_all(out))
+    """)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="known issue: spread-stopped-worker-takes-input")
+def test_a_worker_that_is_stopped_and_then_killed_writes_no_more(cluster, folder):
+    agree(cluster, folder, """
+        for _ in range(10):
+            log = os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND)
+            pid = start("while True: os.write(2, b'.')", lambda: os.dup2(log, 2))
+            while os.fstat(log).st_size == 0: pass
+            os.kill(pid, SIGSTOP); wait(pid, os.WUNTRACED); os.write(log, b"end")
+            os.kill(pid, SIGKILL); wait(pid); say(open("log").read()[-3:])
+    """)
+
+
+@known("spread-subreaper-gets-false-status")
+def test_a_subreaper_gets_the_status_of_a_workers_orphan(cluster, folder):
+    agree(cluster, folder, """
+        libc.prctl(36, 1, 0, 0, 0); gate = libc.semget(0, 1, 0o600)
+        wait(start(f"os.fork() or (take({gate}), os._exit(7))")); semop(gate, 1); say(os.wait()[1])
+    """)

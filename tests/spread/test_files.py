@@ -369,3 +369,22 @@ def test_a_worker_copies_its_input_to_a_log_that_it_has_opened_again(cluster, fo
         wait(start("say(libc.sendfile(os.open('/dev/fd/9', os.O_WRONLY), 0, None, 5))",
                    lambda: (os.dup2(os.open("worker", 0), 0), os.dup2(os.open("log", os.O_WRONLY | os.O_CREAT), 9))))
     """)
+
+
+def test_a_workers_worker_knows_its_log(cluster, folder):
+    agree(cluster, folder, """
+        log = os.open("log", os.O_WRONLY | os.O_CREAT)
+        wait(start('''wait(start("say(os.path.samestat(os.fstat(2), os.stat('log')))"))''', lambda: os.dup2(log, 2)))
+    """)
+
+
+@pytest.mark.parametrize("write", ["os.pwritev(2, [text], 0, os.RWF_DSYNC)", "os.pwritev(2, [text], -1, os.RWF_SYNC)",
+                                   "os.pwritev(again, [text], 0, os.RWF_DSYNC)", "os.pwritev(again, [text * 99], 0, os.RWF_DSYNC)",
+                                   "os.write(2, text); libc.syncfs(2)", "os.write(2, text); libc.syncfs(again)"])
+def test_a_write_that_is_synced_leaves_no_dirty_page(cluster, folder, write):
+    agree(cluster, folder, f"""
+        log = os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+        pid = start_ready("text, again = bytes(9000), os.open('/dev/stderr', os.O_WRONLY); {write}; ready(); pause()", lambda: os.dup2(log, 2))
+        cachestat, counts = 451, (ctypes.c_long * 5)()
+        say(libc.syscall(cachestat, log, (ctypes.c_long * 2)(), counts, 0), counts[1]); os.kill(pid, SIGKILL); wait(pid)
+    """)

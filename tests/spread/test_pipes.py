@@ -316,3 +316,18 @@ def test_output_that_fits_a_pipe_fits_a_fast_one(cluster, folder):
         pid = start_ready("[(os.write(1, bytes(5000)), time.sleep(.02)) for _ in range(10)]; ready(); os._exit(0)", lambda: os.dup2(into, 1))
         say(len(select.select([os.pidfd_open(pid)], [], [], 30)[0])); os.close(into); read_all(out); wait(pid)
     """, "--fast-pipes")
+
+
+def test_each_request_that_fills_an_emptied_pipe_is_an_edge(cluster, folder):
+    agree(cluster, folder, """
+        (orders, give), (results, deliver) = os.pipe(), os.pipe()
+        pid = start('''
+        import select
+        events = select.epoll(); events.register(0, select.EPOLLIN | select.EPOLLET)
+        for turn in range(60):
+            if not events.poll(20): break
+            os.write(1, os.read(0, 8)); time.sleep(turn % 2 / 100)
+        ''', lambda: (os.dup2(orders, 0), os.dup2(deliver, 1))); os.close(deliver)
+        for _ in range(60): os.write(give, b"12345678"); say(os.read(results, 99))
+        say(wait(pid))
+    """)

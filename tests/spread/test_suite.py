@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from jobs import SpreadCluster, master, places
-from localcluster import BIN, BareKernel, eventually
+from localcluster import BIN, BareKernel, eventually, run_checked
 
 WORKERS = 8
 
@@ -192,3 +192,15 @@ def test_a_worker_that_is_signalling_its_crashed_master_ends(folder):
         int(job.stdout.readline())
         cluster.drill("crash", 0)
         cluster.run(1, master("semop(libc.semget(5, 1, 0), 0)"), timeout=30)
+
+
+def test_a_workers_children_end_with_its_runner(cluster, folder):
+    job = cluster.start_job(master("""
+        say(wait(start("file = os.open('lock', os.O_CREAT); libc.flock(file, 2); os.fork() or say('ready'); time.sleep(120)")))
+    """), "--nodes", "node1")
+    assert job.stdout.readline() == "ready\n"
+    agent = cluster.status()["local"][1]["agent_pid"]
+    runner = run_checked(["pgrep", "--parent", agent, "--newest", "--full", "keyspan-spread"]).stdout
+    os.kill(int(runner), signal.SIGKILL)
+    assert job.stdout.readline() == "9\n"
+    run_checked(["flock", "--timeout", 20, folder / "lock", "true"])

@@ -73,12 +73,13 @@ struct OpenFile {
   bool is_terminal = false;
   std::string path;
   FileId id;
-  uint64_t device = 0;  // of a regular file, as the cluster numbers it
+  uint64_t device = 0;  // these two are a regular file's, as programs see them
+  uint64_t inode = 0;
   int64_t offset = 0;
 
   bool is_input() const { return way == Way::Input; }
   bool is_regular() const { return way == Way::File; }
-  KS_FIELDS(way, descriptors, flags, is_standard_error, is_terminal, path, id, device, offset)
+  KS_FIELDS(way, descriptors, flags, is_standard_error, is_terminal, path, id, device, inode, offset)
 };
 
 // What the worker may do. The origin's agent has this from the kernel, and overwrites the stand-in's.
@@ -242,7 +243,8 @@ struct FileCall {
     SetFlags,
     SetNonblocking,
     CountUnread,
-    Sync
+    Sync,
+    SyncAll  // of its file system
   };
 
   uint64_t number = 0;

@@ -46,6 +46,7 @@ constexpr Hold kHolds[] = {
     {{SYS_preadv}, Guest::kRegular},
     {{SYS_pwrite64}, Guest::kRegular},
     {{SYS_pwritev}, Guest::kRegular},
+    {{SYS_syncfs}, Guest::kRegular},
     {{SYS_mmap, {{3, MAP_ANONYMOUS, 0}}}, Guest::kRegular},
     {{SYS_ioctl, {{1, ~0U, FIONREAD}}}, kPipe | Guest::kRegular},
     {{SYS_ioctl, {{1, ~0U, FIONBIO}}}, kExact},

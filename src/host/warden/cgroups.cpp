@@ -39,11 +39,6 @@ bool is_populated(const os::Fd& events_file) {
   return std::string_view(text.data()).starts_with("populated 1");
 }
 
-bool kill_members(const os::Fd& cgroup) {
-  const os::Fd kill(openat(cgroup.get(), "cgroup.kill", O_WRONLY | O_CLOEXEC));
-  return kill && write(kill.get(), "1", 1) == 1;
-}
-
 bool remove_cgroup(const fs::path& path) { return rmdir(path.c_str()) == 0 || errno == ENOENT; }
 
 }  // namespace
@@ -80,6 +75,11 @@ Cgroups::~Cgroups() {
   } catch (const std::system_error& error) {
     spdlog::warn("old cgroups are left for the next warden: {}", error.what());
   }
+}
+
+bool kill_members(const os::Fd& cgroup) {
+  const os::Fd kill(openat(cgroup.get(), "cgroup.kill", O_WRONLY | O_CLOEXEC));
+  return kill && write(kill.get(), "1", 1) == 1;
 }
 
 bool runs_guest(pid_t runner) {

@@ -17,6 +17,9 @@ bool runs_guest(pid_t runner);
 // Where the cgroup v2 hierarchy is mounted. Throws if it is not.
 std::filesystem::path cgroup_root();
 
+// Takes a cgroup's directory. True if each member has then had its SIGKILL.
+bool kill_members(const os::Fd& cgroup);
+
 // Removes the empty cgroups that a dead agent left. False if some still hold processes.
 bool remove_old_groups(const std::filesystem::path& run_dir);
 

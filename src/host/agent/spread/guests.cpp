@@ -1,5 +1,7 @@
 #include "agent/spread/guests.h"
 
+#include <absl/strings/strip.h>
+#include "warden/cgroups.h"
 #include <poll.h>
 #include <spawn.h>
 #include <sys/eventfd.h>
@@ -27,6 +29,13 @@ bool is_dying(pid_t thread) {
 // From /proc/PID/cgroup, whose other lines change as a process exits.
 std::string unified_cgroup(const std::string& lines) {
   return lines.substr(std::min(lines.rfind("0::/"), lines.size()));
+}
+
+// Without their runner, no signal of their job's would reach a worker's descendants.
+void kill_left_behind(const std::string& lines) {
+  const std::string line = unified_cgroup(lines);
+  if (absl::string_view path = absl::StripSuffix(line, "\n"); absl::ConsumePrefix(&path, "0::/"))
+    warden::kill_members(os::Fd(open((warden::cgroup_root() / std::string(path)).c_str(), O_PATH | O_CLOEXEC)));
 }
 
 }  // namespace
@@ -187,6 +196,7 @@ void Guests::on_readable(Key key) {
     const std::optional<spread::Message> message = guest.channel->receive();
     if (guest.channel->is_broken()) {
       guest.channel.reset();
+      kill_left_behind(guest.cgroup);
       lost_.insert(key);
     }
     if (!message) return;

@@ -17,7 +17,7 @@ void FileCalls::serve(Transfer transfer) {
 }
 
 void FileCalls::carry_on() {
-  const auto& [call, descriptor, offset, appends, done, is_split, is_kept] = transfers_.front();
+  const auto& [call, descriptor, offset, flags, done, is_split, is_kept] = transfers_.front();
   const int64_t size = std::min(Channel::kLargestPiece, call.size() - done);
   if (call.is_read()) {
     if (!offset && size < call.size() && !is_split && !is_kept) return read_whole();
@@ -30,7 +30,7 @@ void FileCalls::carry_on() {
     const Transfer& first = transfers_.front();
     write({.descriptor = first.descriptor,
            .offset = first.offset.value_or(-1),
-           .flags = first.appends ? O_APPEND : 0,
+           .flags = first.flags,
            .bytes = std::move(bytes)},
           size);
   });

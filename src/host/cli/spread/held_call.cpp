@@ -119,6 +119,10 @@ bool HeldCall::has_flag(int flag) const {
   return is_among(number, {SYS_preadv2, SYS_pwritev2}) && (arguments[5] & flag) != 0;
 }
 
+int HeldCall::write_flags() const {
+  return (has_flag(RWF_APPEND) ? O_APPEND : 0) | (has_flag(RWF_DSYNC | RWF_SYNC) ? O_SYNC : 0);
+}
+
 int64_t HeldCall::copy_from_caller(int64_t skipped, int64_t most, std::string& bytes) const {
   bytes.resize(most);
   const int64_t size = copy(process_vm_readv, skipped, bytes);

@@ -50,6 +50,8 @@ bool HeldCalls::serve(int tracer) {
     serve_submission(call, held.streams);
   } else if (call.number == SYS_mmap && remote_files_) {
     remote_files_->serve_mapping(call, stream);
+  } else if (call.number == SYS_syncfs && remote_files_) {
+    remote_files_->sync_all(call, stream);
   } else if (Guest::is_poll(call)) {
     pipes_.serve_poll(call, held.streams);
   } else if (Guest::is_splice(call)) {
@@ -121,7 +123,7 @@ void HeldCalls::serve_regular(const HeldCall& call, int descriptor) {
   // The kernel brings such a read to RemoteFiles in one request.
   const bool is_short_read = call.number == SYS_read && call.size() <= Channel::kLargestPiece;
   if (call.offset() ? call.offset() < 0 : is_short_read || call.size() == 0) return call.answer();
-  files_.serve({call, descriptor, call.offset(), call.has_flag(RWF_APPEND)});
+  files_.serve({call, descriptor, call.offset(), call.write_flags()});
 }
 
 }  // namespace keyspan::spread

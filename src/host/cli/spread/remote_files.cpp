@@ -125,6 +125,11 @@ void RemoteFiles::serve_mapping(const HeldCall& call, uint32_t stream) {
   origin_.ask(call.thread(), {.verb = Verb::Status, .descriptor = any_descriptor(node)}, hear);
 }
 
+void RemoteFiles::sync_all(const HeldCall& call, uint32_t stream) {
+  origin_.ask(call.thread(), {.verb = Verb::SyncAll, .descriptor = any_descriptor(kFirstFile + stream)},
+              [call](const FileAnswer& got) { call.answer(got.result); });
+}
+
 void RemoteFiles::serve() {
   if (close_may_unlock_) eventfd_write(kReadOutput, 1);
   const ssize_t size = read(device(), buffer_.get(), kBufferSize);
@@ -253,9 +258,9 @@ void RemoteFiles::write(const fuse_in_header& header, std::span<const std::byte>
       result < 0 ? send(header.unique, static_cast<int>(-result.value_or(0)))
                  : report(header, piece, {size, result.value_or(0)});
     });
-    if (whole.has_flag(RWF_APPEND)) call.flags |= O_APPEND;  // the request has only the file's flags
+    call.flags |= whole.write_flags();  // the request lacks RWF_APPEND
     if (whole.is_write() && size > piece.size)
-      return calls_.serve({whole, call.descriptor, call.offset, (call.flags & O_APPEND) != 0});
+      return calls_.serve({whole, call.descriptor, call.offset, call.flags});
   }
   call.bytes.assign(reinterpret_cast<const char*>(&body[sizeof piece]), piece.size);
   // A mapping's pages are written even for a thread that is dying.
@@ -368,7 +373,7 @@ void RemoteFiles::identify(const fuse_in_header& header, std::span<const std::by
   }
   if (name != kIdentityAttribute || parse<fuse_getxattr_in>(body).size != sizeof(FileIdentity))
     return send(header.unique, EOPNOTSUPP);
-  answer(header.unique, FileIdentity{file.device, file.id.inode});
+  answer(header.unique, FileIdentity{file.device, file.inode});
 }
 
 int RemoteFiles::any_descriptor(uint64_t node) const {

@@ -42,8 +42,9 @@ class RemoteFiles {
   // way.
   void forget_size(uint32_t stream) const;
 
-  // For an mmap, of which the kernel tells a FUSE server nothing.
+  // For mmap and syncfs, of which the kernel tells a FUSE server nothing.
   void serve_mapping(const HeldCall& call, uint32_t stream);
+  void sync_all(const HeldCall& call, uint32_t stream);
 
   // Fails every call, from now on.
   void disconnect() { device_ = {}; }
