@@ -901,3 +901,10 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [After an append, a spread worker's offset is not at its record](bugs/spread-append-tells-wrong-offset.md)
 - [A write succeeded after a spread worker had closed the pipe](bugs/spread-closed-input-takes-write.md)
 - [A SIGKILL through a pidfd also killed a spread worker's children](bugs/spread-pidfd-kill-takes-children.md)
+- [A spread worker that used EPOLLET missed its second request](bugs/spread-edge-trigger-hangs.md)
+- [A spread worker's children outlived their runner and their job](bugs/spread-killed-runner-leaves-children.md)
+- [A worker's worker did not recognise its own output](bugs/spread-nested-file-has-other-inode.md)
+- [A spread worker's synced write stayed in memory](bugs/spread-synced-write-stays-dirty.md)
+- [A spread worker that was stopped and then killed took later input](bugs/spread-stopped-worker-takes-input.md)
+- [A spread worker's write to the other end of its input went nowhere](bugs/spread-pipe-other-end-loses-data.md)
+- [A subreaper got status 0 for a spread worker's orphan](bugs/spread-subreaper-gets-false-status.md)

@@ -105,18 +105,6 @@ def test_an_input_pipe_that_is_opened_for_writing_takes_bytes(cluster, folder):
     """)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="known issue: spread-stopped-worker-takes-input")
-def test_a_worker_that_is_stopped_and_then_killed_writes_no_more(cluster, folder):
-    agree(cluster, folder, """
-        for _ in range(10):
-            log = os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND)
-            pid = start("while True: os.write(2, b'.')", lambda: os.dup2(log, 2))
-            while os.fstat(log).st_size == 0: pass
-            os.kill(pid, SIGSTOP); wait(pid, os.WUNTRACED); os.write(log, b"end")
-            os.kill(pid, SIGKILL); wait(pid); say(open("log").read()[-3:])
-    """)
-
-
 @known("spread-subreaper-gets-false-status")
 def test_a_subreaper_gets_the_status_of_a_workers_orphan(cluster, folder):
     agree(cluster, folder, """

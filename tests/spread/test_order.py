@@ -274,3 +274,18 @@ def test_a_dead_reader_takes_no_later_input(delayed, folder):
         while libc.rmdir(b"reaped"): time.sleep(.001)
         os.write(into, b"task"); os.close(into); say(wait(tracer), wait(pid))
     """)
+
+
+@pytest.mark.parametrize("signals", ["[SIGKILL]", pytest.param("[SIGTERM, SIGCONT]", marks=pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="known issue: spread-stopped-worker-takes-input"))])
+@pytest.mark.parametrize("call", ["os.read(0, 9)", "os.write(2, b'late')"])
+def test_a_worker_that_is_stopped_and_then_ended_moves_no_more_bytes(cluster, folder, call, signals):
+    agree(cluster, folder, f"""
+        for _ in range(5):
+            log, (out, into) = os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC), os.pipe()
+            pid = start_ready("ready(); all(iter(lambda: libc.access(b'go', 0), 0)); {call}", lambda: (os.dup2(out, 0), os.dup2(log, 2)))
+            pidfd_send_signal(os.pidfd_open(pid), SIGSTOP); wait(pid, os.WUNTRACED)
+            os.write(into, b"task"); os.close(into); os.mkdir("go"); time.sleep(0.2)
+            for each in {signals}: os.kill(pid, each)
+            say(wait(pid), read_all(out), open("log").read()); os.rmdir("go")
+    """)

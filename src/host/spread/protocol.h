@@ -309,6 +309,9 @@ struct FileAnswer {
   KS_FIELDS(number, result, bytes, is_nonblocking)
 };
 
+// As the result of a call with bulk: it was not made.
+inline constexpr int64_t kAskAgain = -ERESTART;
+
 // One that the stand-in has had, for the worker. It is answered with Done.
 struct Signal {
   int32_t number = 0;

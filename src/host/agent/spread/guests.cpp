@@ -1,7 +1,6 @@
 #include "agent/spread/guests.h"
 
 #include <absl/strings/strip.h>
-#include "warden/cgroups.h"
 #include <poll.h>
 #include <spawn.h>
 #include <sys/eventfd.h>
@@ -13,6 +12,7 @@
 #include "os/descriptors.h"
 #include "os/pidfd.h"
 #include "os/proc_stat.h"
+#include "warden/cgroups.h"
 
 namespace keyspan::agent {
 namespace {
@@ -35,7 +35,8 @@ std::string unified_cgroup(const std::string& lines) {
 void kill_left_behind(const std::string& lines) {
   const std::string line = unified_cgroup(lines);
   if (absl::string_view path = absl::StripSuffix(line, "\n"); absl::ConsumePrefix(&path, "0::/"))
-    warden::kill_members(os::Fd(open((warden::cgroup_root() / std::string(path)).c_str(), O_PATH | O_CLOEXEC)));
+    warden::kill_members(
+        os::Fd(open((warden::cgroup_root() / std::string(path)).c_str(), O_PATH | O_CLOEXEC)));
 }
 
 }  // namespace

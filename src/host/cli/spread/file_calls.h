@@ -18,7 +18,7 @@ class FileCalls {
     HeldCall call;
     int descriptor = -1;            // the stand-in's
     std::optional<int64_t> offset;  // empty for the file's own
-    int flags = 0;  // of a write, as for `open`
+    int flags = 0;                  // of a write, as for `open`
     int64_t done = 0;
     bool is_split = false;  // the stand-in has no room for the whole call
     bool is_kept = false;   // the stand-in has made the whole read

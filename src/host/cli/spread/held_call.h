@@ -51,7 +51,7 @@ class HeldCall : public programs::SystemCall {
   // The rest is for calls of those two kinds. The offset is empty if the call uses the file's own.
   std::optional<int64_t> offset() const;
   bool has_flag(int flag) const;  // such as RWF_APPEND
-  int write_flags() const;  // those that `open` has too, by its names
+  int write_flags() const;        // those that `open` has too, by its names
   int64_t size() const { return size_; }
 
   // These start so many bytes into the call's buffers, and give a count or -errno. They wait for a segment's

@@ -30,14 +30,16 @@ void OriginCalls::send(uint64_t number, Outgoing outgoing) {
 
 void OriginCalls::send_what_fits() {
   while (!unsent_.empty() && bulk_in_flight_ < kMostInFlight) {
-    const auto next = unsent_.extract(unsent_.begin());
-    bulk_in_flight_ += unanswered_[next.key()] = next.mapped().bulk;
-    channel_.send(next.mapped().call);
+    const Outgoing& next = unanswered_.insert(unsent_.extract(unsent_.begin())).position->second;
+    bulk_in_flight_ += next.bulk;
+    channel_.send(next.call);
   }
 }
 
 void OriginCalls::on_answer(const FileAnswer& answer) {
-  if (const auto sent = unanswered_.extract(answer.number)) bulk_in_flight_ -= sent.mapped();
+  if (answer.result == kAskAgain && open_.contains(answer.number) && unanswered_.contains(answer.number))
+    return channel_.send(unanswered_.at(answer.number).call);
+  if (const auto sent = unanswered_.extract(answer.number)) bulk_in_flight_ -= sent.mapped().bulk;
   send_what_fits();
   end(answer);
 }

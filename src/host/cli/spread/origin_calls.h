@@ -67,7 +67,7 @@ class OriginCalls {
   Channel& channel_;
   std::map<uint64_t, Open> open_;
   std::map<uint64_t, Outgoing> unsent_;
-  std::map<uint64_t, size_t> unanswered_;  // their bulk, even if their threads have been let go
+  std::map<uint64_t, Outgoing> unanswered_;  // those with bulk, even if their threads have been let go
   size_t bulk_in_flight_ = 0;
   std::set<int> written_;
   uint64_t last_number_ = 0;

@@ -88,7 +88,8 @@ int64_t RealFiles::run(FileCall& call, std::string& bytes) {
     case Verb::Write: {
       std::string earlier = call.size == 0 ? "" : std::exchange(collected_, {});
       const iovec parts[] = {{earlier.data(), earlier.size()}, {call.bytes.data(), call.bytes.size()}};
-      const int flags = ((call.flags & O_APPEND) != 0 ? RWF_APPEND : 0) | ((call.flags & O_SYNC) != 0 ? RWF_SYNC : 0);
+      const int flags =
+          ((call.flags & O_APPEND) != 0 ? RWF_APPEND : 0) | ((call.flags & O_SYNC) != 0 ? RWF_SYNC : 0);
       const ssize_t size = pwritev2(file, parts, 2, call.offset, flags);
       return size < 0 ? -errno : size;
     }

@@ -150,6 +150,7 @@ class StandIn {
   void serve(const LeaveGroupCall& call);
   int mark_of_parents_end() const;
   int send_for_worker(const Kill& kill);
+  bool turn_back(const auto* call);
   void stop_if_due();
   void end_if_due();
   void leave_heir();
@@ -167,7 +168,8 @@ class StandIn {
   RealLocks locks_{std::bind_front(&StandIn::tell, this)};
   std::optional<Witness> witness_;
   os::Fd parent_;
-  bool started_ = false;  // until then signals stay pending, since the worker may yet run here
+  bool started_ = false;      // until then signals stay pending, since the worker may yet run here
+  bool was_stopped_ = false;  // since the socket was last empty
   int flushes_due_ = 0;
   uint64_t continues_ = 0;
   int stop_due_ = 0;
@@ -198,6 +200,7 @@ std::string StandIn::run() {
       if (const auto* refusal = std::get_if<Refused>(&*message)) return refusal->why;
       on_message(*message);
     }
+    was_stopped_ = false;
     if (channel_.is_broken() && !is_over_) end_as(SIGKILL);
     if (watched[2].revents != 0) report_parent();
     if (started_) pass_signals_on();
@@ -263,8 +266,17 @@ void StandIn::tell(const Message& news) {
   channel_.send(news);
 }
 
+// A read or write that has waited through our stop may be a killed thread's by now. Its host drops it if so.
+bool StandIn::turn_back(const auto* call) {
+  if (call == nullptr || !call->moves_data() || call->bulk() == 0 || !started_) return false;
+  if (!was_stopped_ && !is_pending(SIGCONT)) return false;
+  tell(FileAnswer{call->number, kAskAgain});
+  return true;
+}
+
 void StandIn::on_message(Message& message) {
   poller_.note(message);
+  if (turn_back(std::get_if<PipeCall>(&message)) || turn_back(std::get_if<FileCall>(&message))) return;
   if (auto* data = std::get_if<Data>(&message)) pipes_.on_data(std::move(*data));
   if (auto* call = std::get_if<PipeCall>(&message)) tell(pipes_.serve(*call));
   if (const auto* call = std::get_if<DeathSignalCall>(&message)) serve(*call);
@@ -318,6 +330,7 @@ bool StandIn::is_for_group(const signalfd_siginfo& info) const {
 
 void StandIn::pass_signals_on() {
   for (signalfd_siginfo info{}; read(signals_.get(), &info, sizeof info) > 0;) {
+    was_stopped_ |= info.ssi_signo == SIGCONT;
     const bool queued = info.ssi_code == SI_QUEUE;
     const bool for_group = is_for_group(info);
     const bool is_death_signal =

@@ -207,7 +207,8 @@ std::vector<OpenFile> survey_files(const Plan& plan) {
     } else if (S_ISREG(status.st_mode) || S_ISDIR(status.st_mode)) {
       file.way = way_of_file(file, status, plan);
       if (file.is_regular() && (file.flags & O_DIRECT) != 0) refuse(file, "open for direct I/O");
-      if (struct stat shown{}; file.is_regular() && fstat(number, &shown) == 0) std::tie(file.device, file.inode) = std::tie(shown.st_dev, shown.st_ino);
+      if (struct stat shown{}; file.is_regular() && fstat(number, &shown) == 0)
+        std::tie(file.device, file.inode) = std::tie(shown.st_dev, shown.st_ino);
       file.offset = lseek(number, 0, SEEK_CUR);
     } else if (S_ISFIFO(status.st_mode)) {
       file.way = way_of_pipe(file);
