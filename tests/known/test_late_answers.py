@@ -102,10 +102,11 @@ def test_the_two_signals_of_timeout_merge_though_the_first_thread_blocks_them():
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: stop-undoes-wake")
-def test_a_stop_comes_too_late_for_a_sleeper_that_is_known_to_be_served():
+@pytest.mark.parametrize("case", ["ASendServesAParkedReceiver", "APostServesAParkedSleeper"])
+def test_a_stop_comes_too_late_for_a_sleeper_that_is_known_to_be_served(case):
     """A thread is out of its call for too short a time to aim at on a cluster."""
     done = subprocess.run([BIN.parent / "test/sysv_test", "--gtest_also_run_disabled_tests",
-                           "--gtest_filter=Withdrawal.DISABLED_APostServesAParkedSleeper*"], timeout=60)
+                           f"--gtest_filter=Withdrawal.DISABLED_{case}*"], timeout=60)
     assert done.returncode == 0
 
 

@@ -59,6 +59,11 @@ struct ObjectEntry {
     return false;
   }
 
+  bool has_parked_offer() const {
+    if constexpr (kIsSet) return object.has_parked_offer();
+    return false;
+  }
+
   // A queue gains sleepers while offers are open, so nothing passes its backlog. A set's group does not, so a
   // call that waits for one group gets its turn. One that needs several might never find them all closed, so
   // behind it no call may go to sleep. An undo has been confirmed already, so nothing may pass it.
@@ -68,7 +73,7 @@ struct ObjectEntry {
       const auto needs_several_groups = [&](const Task& task) {
         return object.needs_several_groups(std::get<Call>(task));
       };
-      return undos_waiting == 0 &&
+      return undos_waiting == 0 && !has_parked_offer() &&
              (object.commutes(call) ||
               (object.stands_apart(call) && std::ranges::none_of(backlog, needs_several_groups)));
     } else {

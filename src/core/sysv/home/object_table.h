@@ -417,6 +417,7 @@ class ObjectTable {
         continue;
       }
       if (call != nullptr && entry.may_run(*call, may_sleep)) {
+        if (entry.has_parked_offer()) return;
         run(entry, std::move(*call), context);
       } else if constexpr (!kIsSet) {
         return;

@@ -230,6 +230,11 @@ bool SemaphoreSet::is_peer(std::span<const SemOp> ops, const Log& log) const {
          (greater == wants_.end() || greater->first.first != op.number);
 }
 
+bool SemaphoreSet::has_parked_offer() const {
+  return has_offers() &&
+         std::ranges::any_of(parked(), [&](Ticket ticket) { return sleepers().at(ticket).has_offer(); });
+}
+
 bool SemaphoreSet::awaits_counted_sleeper() const {
   const auto is_counted = [&](const Entry& entry) {
     return !entry.answered && sleepers().at(entry.sleeper).counted;

@@ -46,9 +46,7 @@ void SemaphoreSet::answer(const Call& call, int64_t value, Bytes, const StepCont
     return stake != stakes_.end() && op.change != 0 && (op.change > 0 || stake->second.zeros > 0);
   };
   const bool woke = value == 0 && counted_ > 0 && std::ranges::any_of(ops_of(call), may_wake);
-  // One post may have served both this and a parked sleeper, whose offer a stop can still take back.
-  const auto has_offer = [&](Ticket ticket) { return sleeper(ticket).has_offer(); };
-  const bool is_witness = !context.assured && std::ranges::any_of(parked(), has_offer);
+  const bool is_witness = !context.assured && has_parked_offer();
   woke || is_witness ? reply_as_waker(call, value, context) : context.reply(call, value);
 }
 

@@ -71,6 +71,10 @@ class SemaphoreSet final : public WaitingRoom {
   // A semop, or a semctl that only sets have.
   void run(Call call, const StepContext& context);
 
+  // A stop can still take such an offer back. Any call's result might show that it was served, since one post
+  // can change several semaphores. So no call runs until that thread is back or gone.
+  bool has_parked_offer() const;
+
   bool has_counted_sleepers() const { return counted_ > 0; }
   bool awaits_counted_sleeper() const;
   void owe(const Owed& owed) { owed_.push_back(owed); }

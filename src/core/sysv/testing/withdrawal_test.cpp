@@ -135,8 +135,28 @@ TEST_F(Withdrawal, ThatReceiverWaitsForNoOtherTypesOffer) {
   EXPECT_EQ(second.value(), 1);
 }
 
-// tests/known expects this to fail.
-TEST_F(Withdrawal, DISABLED_APostServesAParkedSleeperBeforeAReadOfAnotherSemaphore) {
+// tests/known expects these two to fail.
+TEST_F(Withdrawal, DISABLED_ASendServesAParkedReceiverBeforeAnotherFindsItTooBig) {
+  const Thread& small = c.call(2, Receive{queue, 0, 1, 0});
+  Thread& large = parked(c.call(1, Receive{queue, 0, 9, 0}));
+  c.call(0, Send{queue, 1, Bytes("long"), 0});
+  const bool is_shown = small.result.has_value();
+  large.running = false;
+  c.node(1).caller.withdraw(large.call);
+  c.settle();
+  EXPECT_EQ(large.value() >= 0, is_shown);
+}
+
+TEST_F(Withdrawal, DISABLED_APostServesAParkedSleeperWithAWaitForAnothersZero) {
+  const int32_t pair = make(c, Kind::Set, 2);
+  c.call(0, Operate{pair, {{1, +1, 0}}});
+  const Thread& second = c.call(2, Operate{pair, {{1, 0, 0}}});
+  Thread& first = parked(c.call(1, Operate{pair, {{0, -1, 0}}}));
+  c.call(0, Operate{pair, {{0, +1, 0}, {1, -1, 0}}});
+  expect_no_contradiction(first, second);
+}
+
+TEST_F(Withdrawal, APostServesAParkedSleeperBeforeAReadOfAnotherSemaphore) {
   const int32_t pair = make(c, Kind::Set, 2);
   Thread& first = parked(c.call(1, Operate{pair, {{0, -1, 0}}}));
   c.call(0, Operate{pair, {{0, +1, 0}, {1, +1, 0}}});
