@@ -869,6 +869,8 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A spread worker uses its own machine's local files](bugs/spread-uses-own-files.md)
 - [Claimed messages were lost when many nodes' TCP was blocked](bugs/blocked-rack-loses-messages.md)
 - [Retired voters with old folders started a second cluster](bugs/old-voters-fork-cluster.md)
+- [A running cluster waits when its voters return with copies](bugs/copied-log-freezes-running-cluster.md)
+- [An agent begun with `--first-start` trusted copied logs](bugs/first-start-trusts-copies.md)
 - [A link that dropped large packets lost claimed messages](bugs/small-mtu-loses-messages.md)
 - [A node was expelled when one path lost TCP and then UDP](bugs/worsening-path-expels.md)
 - [With `--fast-pipes`, a pipe fills early](bugs/fast-pipe-fills-early.md)

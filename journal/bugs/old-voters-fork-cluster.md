@@ -14,7 +14,7 @@ An exception for recoveries that hear a surviving member was dropped on paper. T
 
 **Tests.** tests/cli/test_backups.py. Each failed without its part of the fix.
 
-**Cost.** Council log format 2, which 0.6.0 refuses. A change of voters or an admission rewrites the log, of about 1 MB at most. After half or more of the voters' folders are restored or moved to another file system at once, the council waits for `keyspan recover force-council`, even with no cut. Empty folders count with the copies, and a running cluster is frozen meanwhile, where 0.6.0 resumed. That is the known issue `copied-log-freezes-running-cluster`.
+**Cost.** Council log format 2, which 0.6.0 refuses. A change of voters or an admission rewrites the log, of about 1 MB at most. After half or more of the voters' folders are restored or moved to another file system at once, the council waits for `keyspan recover force-council`, even with no cut. Empty folders count with the copies, and a running cluster is frozen meanwhile, where 0.6.0 resumed. That is the known issue [`copied-log-freezes-running-cluster`](copied-log-freezes-running-cluster.md).
 
 ## What is left
 

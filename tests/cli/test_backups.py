@@ -8,33 +8,45 @@ import pytest
 from localcluster import LocalCluster, eventually, run_checked
 from support import PATIENCE, is_dead
 from test_leaving import agent_pid, await_rest
+from weather import inside
 
 LISTED = range(3)
 CREATE = ["perl", "-e", "defined msgget(1, 03600) or die $!"]
 
 
-def retire_behind_a_cut(cluster):
+def retire(cluster, nodes):
     for _ in LISTED:
         cluster.keyspan("grow")
-    for node in LISTED:
+    for node in nodes:
         agent = agent_pid(cluster, node)
         os.kill(agent, signal.SIGTERM)
         eventually(lambda: is_dead(agent), 3 * PATIENCE)
+
+
+def retire_behind_a_cut(cluster):
+    retire(cluster, LISTED)
     cluster.drill("cut", "0,1,2")
 
 
-def back_up(cluster, folder):
+def cut_from_later_nodes(cluster, node, first):
+    """A drill can name only nodes that exist."""
+    one, later = f"127.1.0.{100 + node}", f"127.1.0.{100 + first}-127.1.0.199"
+    rules = f"ip saddr {one} ip daddr {later} drop; ip saddr {later} ip daddr {one} drop"
+    run_checked(inside(cluster, "nft", f"table ip wall {{ chain in {{ type filter hook input priority 1; {rules}; }}; }}"))
+
+
+def back_up(cluster, folder, size=len(LISTED)):
     if run_checked(["stat", "--printf=%W", cluster.directory]).stdout == "0":
         pytest.skip("this file system keeps no birth times")
-    await_rest(cluster, len(LISTED))
+    await_rest(cluster, size)
     for node in LISTED:
         log = cluster.directory / f"node{node}/data/council.log"
         eventually(log.exists)
         shutil.copy2(log, folder / str(node))
 
 
-def restore_and_await_refusal(cluster, folder, in_place):
-    for node in LISTED:
+def restore_and_await_refusal(cluster, folder, in_place, nodes=LISTED):
+    for node in nodes:
         log = cluster.directory / f"node{node}/data/council.log"
         if not in_place:
             log.unlink()
@@ -42,7 +54,7 @@ def restore_and_await_refusal(cluster, folder, in_place):
         cluster.drill("restart", node)
 
     def refuses():
-        status = cluster.ask_agent(0, "status")
+        status = cluster.ask_agent(nodes[0], "status")
         assert not status["serving"]
         return "have only copies" in status["waiting_for"]
 
@@ -70,6 +82,22 @@ def test_copies_from_before_the_cluster_grew_start_no_second_one(folder):
         for node in LISTED:
             cluster.drill("crash", node)
         restore_and_await_refusal(cluster, folder, in_place=True)
+
+
+@pytest.mark.parametrize("survivor", [0, 3], ids=["founder", "unlisted"])
+def test_copies_and_a_member_that_missed_the_retirement_resume_no_second_cluster(folder, survivor):
+    """The founder still runs with --first-start."""
+    size = max(survivor + 1, len(LISTED))
+    retired = [node for node in LISTED if node != survivor]
+    with LocalCluster(size) as cluster:
+        back_up(cluster, folder, size)
+        cluster.drill("cut", survivor)
+        cut_from_later_nodes(cluster, survivor, size)
+        retire(cluster, retired)
+        cluster.run(size, CREATE)
+        cluster.drill("heal")
+        cluster.drill("cut", ",".join(map(str, range(size))))
+        restore_and_await_refusal(cluster, folder, in_place=False, nodes=retired)
 
 
 def test_an_operator_can_start_a_cluster_from_copies(folder):

@@ -158,17 +158,19 @@ void Raft::receive(const Address& from, const VoteReply& reply) {
 }
 
 // A committed entry is on most of the voters' disks, so it survives while fewer than half are blank or
-// copies. But copies will do where blank logs would found a council.
+// copies. No running member can vouch for copies, since it may have been cut off while they were replaced.
+// A copy will do only for a lone voter that a blank log would let found a council.
 //
 // But those are the log's own voters, and an inherited one may be another cluster's, such as a trial's.
 // Only the list of addresses ties it to this cluster, so a listed machine must have one of the same lineage.
 bool Raft::logs_suffice() const {
+  const bool takes_copy = context_.self.first_start && election_.replies.size() == 1;
   int balance = 0;
   bool is_vouched_for = !log_.inherited();
   for (const auto& [address, reply] : election_.replies) {
     is_vouched_for |= context_.is_configured(address) && reply && reply->lineage == log_.lineage();
     if (std::ranges::count(log_.voters(), address, &Voter::address) > 0)
-      balance += reply && (reply->blank() || (reply->is_copy && !context_.self.first_start)) ? -1 : 1;
+      balance += reply && (reply->blank() || (reply->is_copy && !takes_copy)) ? -1 : 1;
   }
   return balance > 0 && is_vouched_for;
 }
