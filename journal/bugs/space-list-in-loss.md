@@ -10,4 +10,4 @@
 
 **Cost.** One more request to the agent.
 
-**What is left** is `totals-omit-lost-shards`. `SEM_INFO` and its like could fail with EIO, but programs call them to find the highest index, so they could then not list or remove the objects that remain. A message from the shim is possible, and was not built.
+`SEM_INFO` and its like were [fixed later](totals-omit-lost-shards.md).

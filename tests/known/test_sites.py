@@ -1,5 +1,6 @@
 """Open bugs that an operator meets. Each test states what should hold, and is expected to fail."""
 
+import errno
 import os
 import resource
 import shutil
@@ -243,7 +244,7 @@ class TestLostShards:
     def test_the_list_of_spaces_says_that_it_leaves_them_out(self, cluster):
         assert "lost" in cluster.keyspan("space", "list", "--node", 0, check=False).stderr
 
-    @known("totals-omit-lost-shards")
-    def test_the_totals_are_whole_or_say_that_they_are_not(self, cluster):
-        done = cluster.run(0, ["ipcs", "-us"])
-        assert "1024" in done.stdout or done.stderr
+    @pytest.mark.parametrize(("call", "totals"), [("semctl(0, 0,", 19), ("msgctl(0,", 12), ("shmctl(0,", 14)], ids=["sem", "msg", "shm"])
+    def test_the_totals_give_eio_and_the_limits_still_answer(self, cluster, call, totals):
+        ask = f"$info = 'x' x 256; print {call} $_, unpack('J', pack('p', $info))) ? 'ok' : $! + 0, ' ' for {totals}, 3"
+        assert cluster.run(0, ["perl", "-e", ask]).stdout.split() == [str(errno.EIO), "ok"]

@@ -190,8 +190,12 @@ void Caller::survey_for_info(const InfoTopic& topic) {
         std::vector<SegmentInfo> segments;
         for (const Tally& tally : tallies) std::ranges::copy(tally.segments, std::back_inserter(segments));
         count_resident(segments, [this, topic, calls, tallies = std::move(tallies)](uint64_t pages) {
-          for (const auto& [call, control] : calls)
-            finish(call, info(control, settings_.limits, tallies, pages));
+          // IPC_INFO has no totals, and its highest index still leads to every object that is left.
+          const bool is_whole = tallies.size() == settings_.object_shards;
+          for (const auto& [call, control] : calls) {
+            const bool is_known = is_whole || control.command == IPC_INFO;
+            finish(call, is_known ? info(control, settings_.limits, tallies, pages) : Result{-EIO, {}, {}});
+          }
           survey_for_info(topic);
         });
       });
