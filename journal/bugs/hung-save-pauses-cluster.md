@@ -10,4 +10,4 @@
 
 **Cost.** One read of `/proc` for each connection at each check.
 
-**Not changed.** A command that is only hung or stopped keeps the jobs paused, since a pause that ended by itself would fail a slow save. `keyspan status` and `blocked` do not show that pause.
+**Not changed.** A command that is only hung or stopped keeps the jobs paused, since a pause that ended by itself would fail a slow save. `keyspan status` and `blocked` did not show that pause. [A later fix](stopped-save-pauses-jobs.md) covers the stopped command and `keyspan status`.

@@ -236,6 +236,23 @@ def test_a_saving_shutdown_whose_holds_have_ended_stops_nothing(stopped, tmp_pat
         assert len(site.objects("default")) == 1
 
 
+def test_the_status_names_a_saving_shutdown_that_has_stalled(stopped, tmp_path):
+    for site in open_site(3):
+        shutdown = stopped(site.words("shutdown", 2, "--save", tmp_path / "all"))
+        eventually(lambda: "paused by `keyspan shutdown --save` on node2" in site.cluster.keyspan("status", "--node", 0).stdout)
+        assert finish(shutdown) == 0
+
+
+def test_jobs_go_on_beside_a_saving_shutdown_that_stays_stopped(stopped, tmp_path):
+    for site in open_site(3):
+        shutdown = stopped(site.words("shutdown", 2, "--save", tmp_path / "all"))
+        assert site.cluster.start(0, ["perl", "-e", MAKE]).wait(90) == 0
+        assert "paused" not in site.cluster.keyspan("status", "--node", 2).stdout
+        assert finish(shutdown) == 1
+        assert "nothing has been stopped" in shutdown.stderr.read()
+        assert len(site.objects("default")) == 1
+
+
 RECEIVER = r"""
 #include <stdio.h>
 #include <sys/msg.h>

@@ -412,17 +412,6 @@ open(sys.argv[2], 'wb', 0).write(b'x')"""
         assert command.wait(60) == -end
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: stopped-save-pauses-jobs")
-def test_the_status_names_a_saving_command_that_has_stalled():
-    for site in open_site(1):
-        with socket.socket(socket.AF_UNIX) as command:
-            command.connect(str(site.cluster.directory / "node0/run/snapshots.sock"))
-            command.send(struct.pack("<II", 4, 6))  # the first request of a saving shutdown
-            command.recv(4096)
-            shown = site.cluster.keyspan("status").stdout
-    assert "pause" in shown
-
-
 def test_removed_ids_do_not_come_back_after_many_creations_or_a_second_restore(tmp_path):
     churn = "for (1 .. 16000) { print $id = msgget(2, 01600) + 0, ' '; msgctl($id, 0, 0) or die }"
     ids = []

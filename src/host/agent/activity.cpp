@@ -55,6 +55,7 @@ nlohmann::json activity(Agent& agent) {
       {"calls", describe_calls(server, std::nullopt)},
       {"council", describe_council(agent.council_names())},
       {"speaks_for_cluster", agent.orphans().is_in_charge()},
+      {"saves_for_shutdown", agent.snapshots() != nullptr && agent.snapshots()->saves_for_shutdown()},
       {"counters",
        {
            {"gets_from_loans", caller != nullptr ? caller->keys().hits() : 0},

@@ -89,7 +89,8 @@ void Agent::shut_down_saved(SnapshotId last_copy, const Broadcast::Reply& reply)
   };
   if (!serving() || !holds_last() || !snapshots_->keep_holds(last_copy)) {
     throw std::runtime_error(
-        "this node lost its lease, so jobs may have gone on since they were saved; nothing has been stopped");
+        "this node lost its lease, or the command was suspended for too long, so jobs may have gone on since "
+        "they were saved; nothing has been stopped");
   }
   shutdown_.order(
       [holds_last, reply](Broadcast::Json outcome) {

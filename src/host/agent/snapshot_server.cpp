@@ -20,6 +20,7 @@ namespace {
 
 constexpr Duration kClientCheck = 500ms;
 constexpr Duration kPidPatience = 10s;  // a silent node is expelled sooner
+constexpr Duration kLongestStop = 30s;
 
 }  // namespace
 
@@ -42,7 +43,7 @@ Time SnapshotServer::next_deadline() const {
 }
 
 void SnapshotServer::tick() {
-  if (!clients_.empty() && loop_.clock().now() >= check_clients_at_) drop_killed_clients();
+  if (!clients_.empty() && loop_.clock().now() >= check_clients_at_) drop_halted_clients();
   if (must_evict()) {
     is_evicting_ = true;
     node::SpaceCopy::evict(node_, [this, alive = std::weak_ptr(self_)] {
@@ -78,10 +79,17 @@ void SnapshotServer::accept_one() {
 }
 
 // A hung disk can keep a killed command from closing its socket, and its holds would last as long.
-void SnapshotServer::drop_killed_clients() {
+// A saving shutdown that is stopped would keep every job paused. Once it is dropped, keep_holds fails, so it
+// stops nothing.
+void SnapshotServer::drop_halted_clients() {
   check_clients_at_ = loop_.clock().now() + kClientCheck;
-  std::erase_if(clients_,
-                [](const auto& each) { return programs::proc::due_signals(each.second.pid).fatal != 0; });
+  for (auto& [id, client] : clients_) {
+    const auto status = client.freeze ? programs::proc::status(client.pid) : std::nullopt;
+    client.stopped_for = status && status->stopped ? client.stopped_for + kClientCheck : Duration();
+  }
+  std::erase_if(clients_, [](const auto& each) {
+    return each.second.stopped_for > kLongestStop || programs::proc::due_signals(each.second.pid).fatal != 0;
+  });
 }
 
 void SnapshotServer::on_ready(uint64_t id, uint32_t events) {
@@ -252,6 +260,10 @@ bool SnapshotServer::keep_holds(SnapshotId last_copy) {
     return true;
   }
   return false;
+}
+
+bool SnapshotServer::saves_for_shutdown() const {
+  return std::ranges::any_of(clients_, [](const auto& each) { return each.second.freeze != nullptr; });
 }
 
 // A process of its own does it, which takes the user's rights, and which a hung disk can hold up harmlessly.

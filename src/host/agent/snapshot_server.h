@@ -23,6 +23,7 @@ class SnapshotServer {
   // gone.
   bool keep_holds(SnapshotId last_copy);
   bool keeps_holds() const { return !kept_.empty(); }
+  bool saves_for_shutdown() const;
 
   Time next_deadline() const;
   void tick();
@@ -45,6 +46,7 @@ class SnapshotServer {
   struct Client {
     sysv::Credentials who;
     pid_t pid = 0;
+    Duration stopped_for{};  // counted only while it has a freeze
     Turns::Turn turn;
     os::ForeignFd socket;
     os::EventLoop::Watch watch;
@@ -70,7 +72,7 @@ class SnapshotServer {
   bool must_evict() const { return !is_evicting_ && node_.admission().budget().must_evict_snapshots(); }
 
   void accept_one();
-  void drop_killed_clients();
+  void drop_halted_clients();
   void on_ready(uint64_t id, uint32_t events);
   bool receive(uint64_t id, Client& client);
   static bool send(Client& client);

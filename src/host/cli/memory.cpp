@@ -4,10 +4,9 @@
 
 namespace keyspan::cli {
 
-Json ask_memory(const std::filesystem::path& agent, std::chrono::milliseconds patience) {
-  const Json answers = ask_agent(agent, {{"command", "roll-call"}, {"patience_ms", patience.count()}});
+Json memory_of(const Json& roll_call) {
   Json memory = Json::object();
-  for (const auto& [name, activity] : answers.items()) {
+  for (const auto& [name, activity] : roll_call.items()) {
     for (const auto& [gauge, value] : activity.at("gauges").items()) {
       constexpr std::string_view kPrefix = "memory_";
       if (gauge.starts_with(kPrefix)) memory[name][gauge.substr(kPrefix.size())] = value;

@@ -1,14 +1,11 @@
 #pragma once
 
-#include <chrono>
-#include <filesystem>
-
 #include "cli/admin_client.h"
 
 namespace keyspan::cli {
 
-// Each node's memory budget under its name, as far as the nodes answer in time.
-Json ask_memory(const std::filesystem::path& agent, std::chrono::milliseconds patience);
+// Each node's memory budget under its name, as far as the nodes have answered.
+Json memory_of(const Json& roll_call);
 
 // A node's cell in a table: the part of its room for objects that is taken.
 std::string memory_cell(const Json& memory, const Json& name);

@@ -60,6 +60,10 @@ void print(const Json& status) {
   if (const int exposed = status.at("shards_in_one_domain"); exposed > 0)
     fmt::print("{} shards have all their copies in one domain, until the others have more machines or room\n",
                exposed);
+  for (const Json& name : status.at("saving_on")) {
+    fmt::print("Jobs are paused by `keyspan shutdown --save` on {}; end that command to let them go on\n",
+               printable(name));
+  }
   fmt::print("\n");
   Table table({"NODE", "ADDRESS", "STATE", "COUNCIL", "HOMES", "COPIES", "MB", "PIDS", "DOMAIN"});
   for (const Json& node : nodes) {
@@ -86,7 +90,12 @@ std::chrono::milliseconds patience_for_pages(const Json& status) {
 void show_status(const Options& options) {
   const std::filesystem::path agent = options.target.run_dir();
   Json status = ask_agent(agent, {{"command", "status"}});
-  status["memory"] = ask_memory(agent, kBriefPatience);
+  const Json roll_call = ask_agent(agent, {{"command", "roll-call"}, {"patience_ms", kBriefPatience.count()}});
+  status["memory"] = memory_of(roll_call);
+  status["saving_on"] = Json::array();
+  for (const auto& [name, activity] : roll_call.items()) {
+    if (activity.at("saves_for_shutdown")) status["saving_on"].push_back(name);
+  }
   status["pages"] = ask_pages(agent, patience_for_pages(status));
   if (!options.target.cluster_dir.empty())
     add_local_processes(LocalCluster::open(options.target.cluster_dir), status);
