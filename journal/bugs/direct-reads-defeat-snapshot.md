@@ -30,3 +30,9 @@ A model tester found this in 0.6.0.
 **Test.** With 256 buffers the old gate could not save at all. Now 16 snapshots of 16 passed at the gate's first try, with either count.
 
 **Wrong guess.** We first let every fault pass for a moment. That made 9 tries of 24 fail, probably since it began new reads.
+
+## The tester's case can still fail on busy cores
+
+It takes a read of 3 s as the sign of three deadlocked tries. On three busy cores it failed so in four runs of five, with reads of 3.4 to 4.1 s.
+But all nine snapshots were saved within 3.9 s, and paused the job for 0.8 to 1.2 s. With no snapshot at all, the longest read took 2.1 to 2.7 s there.
+So the time is that of a slow read and one lost try. We changed nothing.

@@ -7,6 +7,7 @@
 **Why no rule fixes it.** A key that outlasts every record must come from what all machines see alike, which is only the path. But on one machine, a hard link or a renamed file has the old name's key, and `ftok` agrees with a formula over `stat`.
 A hash of the path breaks both in plain use, to mend a key that a program has kept through the end of all its objects. So the records must be stored, and a snapshot does that. A shard that loses every copy takes its records with its objects, and `ftok` then says so.
 
-**The failed restore.** The records of files and devices belong to no key space, so a failed restore leaves them. They never replace one that is in use, so no program on the new cluster sees a key change. They could wait for the commit, which was not built.
+**The failed restore.** The records of files and devices belong to no key space, so a failed restore leaves them. They never replace one that is in use, so no program on the new cluster sees a key change. Making them wait for the commit was rejected on paper. They would then come only after all the pages, and any `ftok` in that time would fix another key for its file. The restored job would miss its objects, after a restore that succeeded.
+Taking them back after a failure is safe only for those that nobody has used, which the records do not say.
 
 **Test.** `test_a_paths_key_does_not_depend_on_which_machine_asks_first_after_a_start` is expected to fail.
