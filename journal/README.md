@@ -883,6 +883,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A node without TCP never heard of its expulsion](bugs/expulsion-goes-unheard.md)
 - [A saving shutdown on a hung disk paused every job, even once killed](bugs/hung-save-pauses-cluster.md)
 - [A saving shutdown that was suspended kept every job paused](bugs/stopped-save-pauses-jobs.md)
+- [A cluster refused its own snapshot's quotas](bugs/saved-quotas-do-not-restore.md)
 - [Totals left out lost shards in silence](bugs/space-list-in-loss.md)
 - [`SEM_INFO` and its like gave too low a count while a shard was lost](bugs/totals-omit-lost-shards.md)
 - [A receiver took messages that it could not store](bugs/inbox-page-loses-messages.md)

@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from localcluster import BIN, LocalCluster, eventually, run_checked
 from support import read_line
+from test_leaving import await_rest
 from test_spaces import ADA, BOB, open_site
 from weather import Weather
 
@@ -191,6 +192,21 @@ def test_one_queue_can_hold_a_whole_quota(tmp_path):
         eventually(lambda: site.space("create", "long", "--memory", "200M", "--limit", "msgmax=1M,msgmnb=200M", check=False).returncode == 0)
         send = "$queue = msgget(0, 0600); print scalar grep { msgsnd($queue, pack('q', 1) . 'x' x 1e6, 0) } 1 .. 200"
         assert site.perl("long", 0, send) == "200"
+
+
+def test_a_long_queue_leaves_room_for_the_next_spaces_quota_in_a_restore(tmp_path):
+    (tmp_path / "small.toml").write_text("memory_mb = 300\n")
+    for site in open_site(4, "--config", tmp_path / "small.toml"):
+        await_rest(site.cluster, 4)
+        for name in "ab":
+            site.space("create", name, "--memory", "80M", "--limit", "msgmax=1M,msgmnb=80M")
+        site.perl("a", 0, "msgsnd(msgget(1, 01600), pack('q', 1) . 'x' x 1e6, 0) or die $! for 1 .. 78")
+        site.cluster.keyspan("shutdown", "--save", tmp_path / "all")
+    for site in open_site(4, "--config", tmp_path / "small.toml"):
+        await_rest(site.cluster, 4)
+        site.space("restore", tmp_path / "all")
+        assert site.perl("a", 1, "$count++ while msgrcv(msgget(1, 0), $text, 1e6, 0, 04000); print $count") == "78"
+        assert site.listed()["b"]["quota_bytes"] == 80 * MB
 
 
 def test_the_private_queues_of_a_space_with_a_quota_favour_no_node(site, emptied):

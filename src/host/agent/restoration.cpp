@@ -60,7 +60,9 @@ void Restoration::begin_space(const snapshot::Space& space, bool has_new_quota, 
   if (unanswered_ > 1) return done(refusal_text(-EINVAL));
   if (space.name == sysv::kDefaultSpaceName && space.salt != sysv::salt_of(sysv::kDefaultSpace))
     return done("only the default space can be restored as the default space");
-  vetting_.reset();
+  const auto known = begun_.find(space.name);
+  current_ = known == begun_.end() ? nullptr : &known->second;
+  if (current_ != nullptr) return done({});
   const sysv::SpaceCall call{.verb = Verb::Restore,
                              .name = space.name,
                              .owner = space.owner,
@@ -70,10 +72,10 @@ void Restoration::begin_space(const snapshot::Space& space, bool has_new_quota, 
                              .number = number_};
   spaces_.ask(who_, call, [this, call, has_new_quota, done](const sysv::Result& result) {
     if (result.value < 0) return done(explain(call, result));
-    ++spaces_begun_;
-    space_ = result.value;
-    vetting_.emplace(node_.map().settings, who_, space_, decode<sysv::Overrides>(result.data).value(),
-                     has_new_quota);
+    const KeySpaceId id = result.value;
+    const sysv::Vetting vetting(node_.map().settings, who_, id, decode<sysv::Overrides>(result.data).value(),
+                                has_new_quota);
+    current_ = &begun_.emplace(call.name, Begun{id, vetting}).first->second;
     done({});
   });
 }
@@ -89,8 +91,8 @@ void Restoration::add_policy(const snapshot::Policy& policy, const Done& done) {
 }
 
 void Restoration::add_to_table(const admin::Restore& request, const Done& done) {
-  if (!vetting_) return done(refusal_text(-EINVAL));
-  const ShardId home = vetting_->admit(request.record);
+  if (current_ == nullptr) return done(refusal_text(-EINVAL));
+  const ShardId home = current_->vetting.admit(request.record);
   const auto* maker = std::get_if<snapshot::Maker>(&request.record);
   if (maker != nullptr && !is_member(node_.map(), *maker)) return done({});
   const auto* segment = std::get_if<snapshot::Segment>(&request.record);
@@ -102,7 +104,7 @@ void Restoration::add_to_table(const admin::Restore& request, const Done& done) 
     const bool is_repeated = answer.segment && !segments_.emplace(serial, *answer.segment).second;
     done(is_repeated ? refusal_text(-EINVAL) : "");
   };
-  node_.caller()->ask(sysv::Adopt{0, space_, request.may_renumber, request.record}, home, hear);
+  node_.caller()->ask(sysv::Adopt{0, current_->space, request.may_renumber, request.record}, home, hear);
 }
 
 void Restoration::add_pages(const snapshot::Pages& saved, const Done& done) {
@@ -130,7 +132,7 @@ void Restoration::commit(const Reply& reply) {
   if (std::ranges::any_of(node_.map().shards, has_lost)) return reply({refusal_text(-EIO)});
   spaces_.ask({}, {.verb = Verb::Commit, .number = number_, .policy = policy_, .pids = pids_.highest()},
               [self = shared_from_this(), reply](const sysv::Result& result) {
-                if (result.value != self->spaces_begun_) return reply({refusal_text(-EIO)});
+                if (result.value != std::ssize(self->begun_)) return reply({refusal_text(-EIO)});
                 reply({.renumbered = self->renumbered_});
               });
 }

@@ -19,12 +19,17 @@ class Restoration : public std::enable_shared_from_this<Restoration> {
       : node_(node), spaces_(spaces), who_(std::move(who)), number_(number), serving_(std::move(serving)) {}
   ~Restoration();
 
-  // After any error, both fail.
+  // After any error, both fail. A space may be named again, to go on with its records.
   void add(const admin::Restore& request, const Reply& reply);
   void commit(const Reply& reply);
 
  private:
   using Done = std::function<void(const std::string& error)>;
+
+  struct Begun {
+    KeySpaceId space;
+    sysv::Vetting vetting;
+  };
 
   void begin_space(const snapshot::Space& space, bool has_new_quota, const Done& done);
   void add_policy(const snapshot::Policy& policy, const Done& done);
@@ -40,9 +45,8 @@ class Restoration : public std::enable_shared_from_this<Restoration> {
   std::string error_;
   bool is_over_ = false;
   size_t unanswered_ = 0;
-  int64_t spaces_begun_ = 0;
-  KeySpaceId space_ = 0;                      // the last of those
-  std::optional<sysv::Vetting> vetting_;      // of that one
+  std::map<std::string, Begun> begun_;
+  Begun* current_ = nullptr;                  // the one that was named last
   std::map<uint64_t, SegmentInfo> segments_;  // by their serials
   uint64_t renumbered_ = 0;
   sysv::SitePolicy policy_;

@@ -52,13 +52,19 @@ Contents read_main_file(const Options& options, const std::function<void(const s
 }
 
 void restore(const std::filesystem::path& run_dir, const Options& options) {
-  const size_t count = read_main_file(options, [](const snapshot::Record&) {}).names.size();
-  if (count == 0) throw std::runtime_error("the snapshot has no such space");
-  if (options.as && count > 1)
+  std::vector<snapshot::Record> spaces;
+  read_main_file(options, [&](const snapshot::Record& record) {
+    if (std::holds_alternative<snapshot::Space>(record)) spaces.push_back(record);
+  });
+  if (spaces.empty()) throw std::runtime_error("the snapshot has no such space");
+  if (options.as && spaces.size() > 1)
     throw std::runtime_error("the snapshot has several spaces; choose one with --only");
 
   const bool has_new_quota = options.settings.parse().contains(sysv::kMemory);
   SnapshotLink link(run_dir, options.patience_s);
+  // Every quota is granted first, since it needs room on all nodes, and a long queue can fill a few.
+  for (const snapshot::Record& space : spaces)
+    link.ask(admin::Restore{space, options.renumber, has_new_quota});
   const Contents contents = read_main_file(options, [&](const snapshot::Record& record) {
     const admin::Restore request{record, options.renumber, has_new_quota};
     std::holds_alternative<snapshot::Space>(record) ? static_cast<void>(link.ask(request))

@@ -90,7 +90,8 @@ std::chrono::milliseconds patience_for_pages(const Json& status) {
 void show_status(const Options& options) {
   const std::filesystem::path agent = options.target.run_dir();
   Json status = ask_agent(agent, {{"command", "status"}});
-  const Json roll_call = ask_agent(agent, {{"command", "roll-call"}, {"patience_ms", kBriefPatience.count()}});
+  const Json roll_call =
+      ask_agent(agent, {{"command", "roll-call"}, {"patience_ms", kBriefPatience.count()}});
   status["memory"] = memory_of(roll_call);
   status["saving_on"] = Json::array();
   for (const auto& [name, activity] : roll_call.items()) {
