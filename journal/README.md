@@ -651,6 +651,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A full run folder showed limits of 0](bugs/full-run-folder-shows-no-limits.md)
 - [Losing shard 0 reset the limits and caps](bugs/lost-directory-resets-settings.md)
 - [A moved shard held a snapshot's copy twice](bugs/moved-copy-takes-quota.md)
+- [Shards that followed their caller took a quota's room](bugs/steering-takes-quota.md)
 - [A repacked extent left a snapshot's copy uncharged](bugs/packed-copy-takes-quota.md)
 - [A refused change of settings bound running programs](bugs/refused-limit-applies.md)
 - [A removed space's segments escaped the cap](bugs/removed-space-escapes-cap.md)

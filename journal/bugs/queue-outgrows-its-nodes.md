@@ -9,7 +9,7 @@ Each node keeps an even part of a quota, which suits extents. But a queue is all
 A space with a quota was exempt from every limit but the hard one, which stops everyone. So it could take the room of other quotas on that node. That is fixed: a space that has a tenth more than its part of a node stops with the spaces that have no quota.
 It can still use the room that the node keeps for a repair.
 
-In a space with a quota, private queues and sets now take the shards in turn, and favour no node (`test_the_private_queues_of_a_space_with_a_quota_favour_no_node`). That costs their maker a hop, until steering moves a busy shard's head to it.
+In a space with a quota, private queues and sets now take the shards in turn, and favour no node (`test_the_private_queues_of_a_space_with_a_quota_favour_no_node`). That costs their maker a hop. Steering could gather them again: see [steering-takes-quota.md](steering-takes-quota.md).
 
 What is left is `queue-outgrows-its-nodes`: a few long queues. A fix is possible, by the last option below, and was not attempted. Short of that, one machine must hold a whole queue, so the choice is only which call is refused. None of these was built:
 

@@ -31,7 +31,7 @@ ever moves a head *away*: when a crowd follows a set-up phase, nobody has a thir
 The invited node chooses the shard to give up, since only it knows which it uses. It judges by a peak that halves every 2 s. The least
 of a hundred single windows would look idle by chance, and a node that calls every shard would exchange for ever.
 
-Shards over 4 MB stay, and so do those on a chain with a suspected, draining or full node.
+Shards over 4 MB stay, and so do those on a chain with a suspected, draining or full node. All stay [while any space has a quota](../bugs/steering-takes-quota.md).
 
 ## What a move costs
 The shard is sealed while it is copied, the council commits, and the map comes back. Each call that arrives meanwhile waits once.

@@ -209,6 +209,50 @@ def test_a_long_queue_leaves_room_for_the_next_spaces_quota_in_a_restore(tmp_pat
         assert site.listed()["b"]["quota_bytes"] == 80 * MB
 
 
+@pytest.fixture
+def wide_site(tmp_path):
+    """One node has room for 144 MB, and all for 393 MB of quotas."""
+    (tmp_path / "small.toml").write_text("memory_mb = 256\nlimits.msgmax = 1000000\nlimits.msgmnb = 4000000\n")
+    yield from open_site(8, "--config", tmp_path / "small.toml")
+
+
+# Without a quota, a second of this draws a queue's shard to the caller's node.
+POLL_QUEUES = """@queues = map { msgget($_, 01600) // die } 1 .. 64;
+    while (time < $^T + 6) { msgrcv($_, $got, 1, 2, 04000) for @queues }"""
+FILL_QUEUES = "print scalar grep { msgsnd(msgget($_ % 64 + 1, 01600), pack('q', 1) . 'x' x 900_000, 0) } 1 .. 192"
+
+
+def reserve(site, verb, space, quota):
+    eventually(lambda: site.space(verb, space, "--memory", quota, check=False).returncode == 0)
+
+
+def test_a_caller_of_many_queues_takes_no_other_spaces_quota(wide_site):
+    reserve(wide_site, "create", "queues", "190M")
+    reserve(wide_site, "create", "bystander", "150M")
+    assert wide_site.perl("queues", 0, FILL_QUEUES) == "192"
+    wide_site.perl("queues", 0, POLL_QUEUES)
+    fill(wide_site, "bystander", 1, 140)
+
+
+@pytest.mark.parametrize(
+    "quota_comes",
+    ["first", pytest.param("late", marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: queue-outgrows-its-nodes"))],
+)
+def test_a_caller_of_many_queues_can_fill_its_quota(wide_site, quota_comes):
+    reserve(wide_site, "create", "queues", "190M" if quota_comes == "first" else "none")
+    wide_site.perl("queues", 0, POLL_QUEUES)
+    reserve(wide_site, "set", "queues", "190M")
+    assert wide_site.perl("queues", 0, FILL_QUEUES) == "192"
+
+
+def test_a_writer_gathers_no_pages_in_the_room_of_a_quota(wide_site):
+    reserve(wide_site, "create", "bystander", "300M")
+    rewrite = """($segment, $set) = (shmget(0, 24 << 20, 0600), semget(0, 1, 0600));
+        while (time < $^T + 6) { shmwrite($segment, chr(++$round % 255 + 1) x (24 << 20), 0, 24 << 20) && semop($set, pack('s3', 0, 1, 0)) or die $! }"""
+    wide_site.perl("writer", 0, rewrite)
+    assert most_used(wide_site) < 16 * MB  # an even part of two copies is 6
+
+
 def test_the_private_queues_of_a_space_with_a_quota_favour_no_node(site, emptied):
     site.space("create", "even", "--memory", "1M")
     site.perl("even", 0, "msgget(0, 0600) // die for 1 .. 100")

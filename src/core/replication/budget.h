@@ -45,6 +45,7 @@ class Budget {
   uint64_t largest_quota(SpaceTag space) const { return largest_quota_at(load(), space); }
   uint64_t largest_quota_among(std::span<const KeySpaceId> living, SpaceTag space) const;
   int64_t used_by(SpaceTag space) const;
+  bool has_quotas() const { return !quotas_.empty(); }
   int64_t kept_for_quotas() const { return unspent_; }
 
   void charge(Account account, int64_t bytes);

@@ -1,0 +1,30 @@
+# Shards that followed their caller took a quota's room
+
+A model tester found two cases in plain use, on 8 nodes of 256 MB.
+
+- A master polled 64 queues that held 176 MB. Its node went from 45 MB to about 130, and another space got SIGBUS at 46 to 87 MB of its quota of 150.
+- One sender to 64 queues got ENOMEM at 143 MB of its quota of 350. The nodes held 144, 72 and 72 MB, and five held nothing.
+
+**Cause.** Each node keeps an even part of each quota. Steering exchanges a busy shard for an idle one, which keeps the number of shards even, but not their bytes.
+Page steering did the same: a writer's node gathered all 24 MB of a segment, where its part was 6, with no regard to the room kept for quotas.
+
+**Fix.** While any space has a quota, a node takes up no invitation (`ShardHost::consider`). Repairs, drains and balancing go on as before.
+
+| Not built | Why |
+|---|---|
+| Count the kept room in `spare_room` | A queue moves while it is small, and grows afterwards. Drains use that figure too. |
+| Keep only the shards that hold a quota's objects | All spaces share the shards, and the others' data could still take the kept room. |
+| Move shards off a node as it fills | Placement knows nothing of sizes. |
+
+**Tests,** in `tests/clients/test_space_limits.py`:
+
+| Test | Without the fix |
+|---|---|
+| `test_a_caller_of_many_queues_takes_no_other_spaces_quota` | SIGBUS |
+| `test_a_caller_of_many_queues_can_fill_its_quota[first]` | 168 sends of 192 |
+| `test_a_writer_gathers_no_pages_in_the_room_of_a_quota` | 24 MB on one node, against 6 |
+
+**Cost.** One quota, however small, costs every space the gains of [moving heads](../decisions/moving-heads.md), [heads at writers](../decisions/heads-at-writers.md) and [leaving slow machines](../decisions/leaving-slow-machines.md).
+A master's call takes three hops in place of two, and a saved page can cross the network twice. This was not timed. A cluster with no quota is unchanged.
+
+**Left open,** under `queue-outgrows-its-nodes`: shards that moved, or began to, before the first quota stay where they are. The `[late]` case of the second test shows it, as an expected failure.
