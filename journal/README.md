@@ -914,3 +914,4 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A spread worker that was stopped and then killed took later input](bugs/spread-stopped-worker-takes-input.md)
 - [A spread worker's write to the other end of its input went nowhere](bugs/spread-pipe-other-end-loses-data.md)
 - [A subreaper got status 0 for a spread worker's orphan](bugs/spread-subreaper-gets-false-status.md)
+- [A node that heard only TCP lost a large message](bugs/blocked-udp-loses-messages.md)

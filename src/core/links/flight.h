@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <optional>
+#include <span>
 
 #include "base/time.h"
 #include "links/stream.h"
@@ -33,6 +34,9 @@ class Flight {
   // The last datagram leaves no gap if it is lost. Returns the bytes to send again, to find out.
   Span on_time_out(Time now);
   Time time_out() const { return time_out_; }
+
+  // What is still missing as the second time-out comes, and otherwise nothing.
+  std::span<const Span> twice_missed() const;
 
   // The stream starts again from its first byte that is not acknowledged.
   void on_rewind();

@@ -198,6 +198,19 @@ void Links::send_again(Peer& peer, Lane lane, Span span) {
   }
 }
 
+// A node that hears only frames can claim a large message, and must then hear the small result too. So the
+// connection gets a copy of the data packets that came close behind a frame, if they seem not to pass.
+void Links::follow_frames(Peer& peer) {
+  Channel& channel = peer.channels[index(Lane::Calls)];
+  const Address* hop = peers_.next_hop(peer);
+  if (hop == nullptr || channel.broken || channel.framed == 0 || peer.trickles()) return;
+  for (const Span span : channel.flight.twice_missed()) {
+    if (span.begin > channel.framed + Flight::kBurst) return;
+    network_.send(*hop, Lane::Calls,
+                  encode(Frame{self_, peer.id, peer.relay, channel.report(), false, channel.out.again(span)}));
+  }
+}
+
 // A question and its answer give both ends the key for data packets. Once the path is probed, the probes ask.
 void Links::introduce(Peer& peer, Time now) {
   if (peer.unanswered_since != kNever) return;
@@ -442,6 +455,7 @@ void Links::on_alarm(Peer& peer, Time now) {
     if (channel.flight.time_out() <= now) {
       if (lane == Lane::Calls) peer.shun_detours(now);
       send_again(peer, lane, channel.flight.on_time_out(now));
+      if (lane == Lane::Calls) follow_frames(peer);
       path_probes_.expect_reply(peer, now);
     }
     if (channel.report_time() <= now) send_receipt(peer);

@@ -67,6 +67,7 @@ class Links final : public NetworkListener {
   void send_data_packet(Peer& peer, Lane lane, Piece piece, bool wants_receipt, Peer& hop);
   void send_padding(Peer& peer, Time now);
   void send_again(Peer& peer, Lane lane, Span span);
+  void follow_frames(Peer& peer);
   void introduce(Peer& peer, Time now);
   void on_met(Peer& peer, const Ping& ping);
   void on_ping(const Address& from, const Ping& ping);

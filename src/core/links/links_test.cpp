@@ -211,6 +211,17 @@ TEST_F(LinksTest, FillsAGapThatFramesFollow) {
   EXPECT_EQ(frames_, 1);
 }
 
+TEST_F(LinksTest, WhatFollowsAFrameArrivesThoughNoDatagramDoes) {
+  meet();
+  drops_ = [](Topic, const Bytes&) { return true; };
+  for (const size_t size : {6000, 1, 1}) {
+    send(size);
+    run(20ms);
+  }
+  run(500ms);
+  EXPECT_TRUE(all_arrived());
+}
+
 TEST_F(LinksTest, MovesToTheConnectionWhileManyDataPacketsAreLost) {
   meet();
   int data_packets = 0;
