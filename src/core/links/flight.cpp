@@ -57,7 +57,9 @@ Span Flight::on_time_out(Time now) {
   return {last.end - std::min<Offset>(last.end - last.begin, kPiece), last.end};
 }
 
-std::span<const Span> Flight::twice_missed() const { return {spans_.data(), time_outs_ == 2 ? spans_.size() : 0}; }
+std::span<const Span> Flight::twice_missed() const {
+  return {spans_.data(), time_outs_ == 2 ? spans_.size() : 0};
+}
 
 void Flight::on_rewind() {
   spans_.clear();

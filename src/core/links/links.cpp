@@ -206,8 +206,9 @@ void Links::follow_frames(Peer& peer) {
   if (hop == nullptr || channel.broken || channel.framed == 0 || peer.trickles()) return;
   for (const Span span : channel.flight.twice_missed()) {
     if (span.begin > channel.framed + Flight::kBurst) return;
-    network_.send(*hop, Lane::Calls,
-                  encode(Frame{self_, peer.id, peer.relay, channel.report(), false, channel.out.again(span)}));
+    network_.send(
+        *hop, Lane::Calls,
+        encode(Frame{self_, peer.id, peer.relay, channel.report(), false, channel.out.again(span)}));
   }
 }
 
