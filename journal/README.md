@@ -249,6 +249,8 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [data-file-marked-by-shell](bugs/data-file-marked-by-shell.md) | A shell made a daemon's data file its standard error |
 | [dead-council-name-blocks-start](bugs/dead-council-name-blocks-start.md) | No agent could start once a dead council machine's name was gone |
 | [dead-rack-no-undo](bugs/dead-rack-no-undo.md) | A dead rack's undo was never applied if it held most of the nodes |
+| [dead-node-fails-three-copies-stop](bugs/dead-node-fails-three-copies-stop.md) | With three copies, an expelled node kept a stop from draining |
+| [dead-voter-makes-stop-freeze](bugs/dead-voter-makes-stop-freeze.md) | With five voters, an old crash made a clean stop freeze the cluster |
 | [dead-rack-stops-go-together](bugs/dead-rack-stops-go-together.md) | With one rack off, restarting two machines of the other lost pages |
 | [dead-reader-blocks-healthy-sets](bugs/dead-reader-blocks-healthy-sets.md) | A process that was killed in a mere read held up its undo until a cut healed |
 | [dead-receivers-stall-home](bugs/dead-receivers-stall-home.md) | Many dead receivers of one queue could stall its home |

@@ -19,8 +19,11 @@ constexpr int kScatter = 4;
 size_t ShardLayout::length_for(const ClusterMap& map) {
   const auto reachable =
       std::ranges::count_if(map.members, [](const auto& each) { return !each.second.suspected; });
-  const auto lasting =
-      std::ranges::count_if(map.members, [](const auto& each) { return !each.second.draining; });
+  // A drain waits for a suspect, which may be back in a moment, but not once that is expelled.
+  const auto lasting = std::ranges::count_if(map.members, [](const auto& each) {
+    const Member& member = each.second;
+    return !member.draining && !(member.suspected && member.incarnation == kNoIncarnation);
+  });
   return std::clamp<size_t>(std::min(reachable, lasting), map.settings.fewest_copies(), map.settings.copies);
 }
 

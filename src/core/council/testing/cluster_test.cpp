@@ -223,19 +223,21 @@ void TestCluster::check_lease(const ClusterMap& map, Incarnation incarnation) {
 }
 
 // A new chain may have two of three copies only if there was no third node, or if it has every node that
-// is not leaving. One who skips maps cannot tell.
+// is neither leaving nor expelled, and then it must. One who skips maps cannot tell.
 static void expect_enough_copies(const ClusterMap& before, const ClusterMap& map, const Chain& chain) {
   const size_t reachable =
       std::ranges::count_if(map.members, [](const auto& each) { return !each.second.suspected; });
   const size_t distinct = std::set<NodeId>(chain.begin(), chain.end()).size();
-  const size_t lasting =
-      std::ranges::count_if(map.members, [](const auto& each) { return !each.second.draining; });
+  const size_t lasting = std::ranges::count_if(map.members, [](const auto& each) {
+    return each.second.stays() || (!each.second.draining && each.second.incarnation != kNoIncarnation);
+  });
   const bool has_all_that_stay = std::ranges::all_of(map.members, [&](const auto& each) {
     return !each.second.stays() || std::ranges::count(chain, each.first) != 0;
   });
   const bool may_be_short =
       reachable < 3 || (lasting < 3 && has_all_that_stay) || map.version != before.version + 1;
   EXPECT_EQ(distinct, chain.size());
+  EXPECT_FALSE(distinct == 3 && lasting < 3 && map.version == before.version + 1);
   EXPECT_TRUE(distinct == map.settings.copies || (distinct == 2 && map.settings.copies == 3 && may_be_short));
 }
 

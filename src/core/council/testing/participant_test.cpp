@@ -503,6 +503,33 @@ TEST_P(Council, StopsLeaveTwoNodesServingThoughThreeCopiesAreWanted) {
   }
 }
 
+// Machines crash ('c') or are stopped ('s') in turn. The rest must serve, and so must all when they return.
+void expect_service_after(TestCluster& cluster, std::string_view ends) {
+  SCOPED_TRACE(ends);
+  for (int machine = 0; machine < std::ssize(ends); ++machine) {
+    if (ends[machine] == 's') {
+      cluster.agent(machine).participant->drain_in_turn(cluster.agent(machine).id);
+      ASSERT_TRUE(cluster.run_until([&] { return cluster.agent(machine).drained; }));
+    }
+    cluster.crash(machine);
+    cluster.run(10s);
+    ASSERT_TRUE(cluster.healthy());
+  }
+  cluster.start_all();
+  EXPECT_TRUE(cluster.settles());
+  EXPECT_EQ(cluster.expulsions(), 0);
+}
+
+TEST_P(Council, StopsLeaveTwoNodesServingThoughVotersHaveCrashed) {
+  for (const std::string_view ends : {"css", "scs", "ccs", "sscss", "ssccs", "ssssscs"})
+    expect_service_after(boot({.nodes = static_cast<int>(ends.size()) + 2, .voters = 5}), ends);
+}
+
+TEST_P(Council, StopsLeaveTwoOfThreeCopiesThoughANodeIsExpelled) {
+  expect_service_after(boot({.nodes = 4, .settings = {.copies = 3, .object_shards = 16, .page_shards = 32}}),
+                       "cs");
+}
+
 TEST_P(Council, ARollCallFindsAFormerMemberThatCannotJoin) {
   TestCluster& cluster = boot({.nodes = 6});
   for (const int machine : {0, 1, 2, 3}) cluster.crash(machine);
