@@ -917,3 +917,8 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A spread worker's write to the other end of its input went nowhere](bugs/spread-pipe-other-end-loses-data.md)
 - [A subreaper got status 0 for a spread worker's orphan](bugs/spread-subreaper-gets-false-status.md)
 - [A node that heard only TCP lost a large message](bugs/blocked-udp-loses-messages.md)
+- [Another node's crash lost a healthy receiver's message](bugs/neighbours-crash-loses-message.md)
+- [A sibling that shared memory ended before its pages were saved](bugs/sharer-ends-early.md)
+- [A handler that blocks leaves a loop's pages at risk](bugs/blocked-handler-risks-pages.md)
+- [Receives into segments lost messages on a node with no TCP](bugs/blocked-tcp-loses-inbox-message.md)
+- [A receiver that waits for its page holds up its queue](bugs/lost-inbox-stalls-queue.md)

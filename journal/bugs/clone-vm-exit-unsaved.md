@@ -23,4 +23,4 @@ A word for the child of `vfork` was not built, since each spawn would then ask f
 
 **Cost.** Such a `vfork` waits as any release does, during a cut or beside a pinned page. So does a static program's `posix_spawn`. The `exec` of a forked child already did.
 
-**Left.** A sharer has no word if it was made before its memory's first `shmat`, by a dynamic program's inline `clone`, in a pid namespace of its own, or under a program's own seccomp filter. Only the search for forebears covers those.
+**Left.** A sharer has no word if it was made before its memory's first `shmat`, by a dynamic program's inline `clone`, in a pid namespace of its own, or under a program's own seccomp filter. Only the search for forebears covers those. The first case was [narrowed later](sharer-ends-early.md).

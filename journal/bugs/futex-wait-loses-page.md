@@ -104,3 +104,14 @@ These waits still take the right to write when they restart. `test_nor_does_one_
 
 For static and musl programs, two more ways were read through, and neither was built. Running libc's store at the shard needs the agent to trace a thread that has a tracer already. Restarting the wait in the tracer needs proof that its caller ignores EINTR.
 A stripped program has none to give: Rust and hand-made locks make the same call as glibc, and musl cancels a thread through that EINTR. A wrong guess would hang a program with no fault, to spare a page that libc writes on Linux too.
+
+## Three attempts at the rest
+Each was later built, run and undone.
+
+| Attempt | The expected failure | What broke |
+|---|---|---|
+| The tracer restarts a wait that a handler has ended, unless it is for a length of time | The static case passed. | A static program's own `FUTEX_WAIT`, which an alarm should end with EINTR, still slept after 20 handlers. It waited for the value 2 with no time-out, just as glibc's mutex does, so no test of the arguments can tell them apart. |
+| The shim makes a view of one page under a program's own filter too | It still failed. | The dynamic program died in its sandbox. |
+| `shmat` makes a whole view under any `ulimit -v` | Both cases with a filter passed. | Under a limit of 1 GB, a program with a segment of 400 MB could no longer `malloc` 400 MB. |
+
+**Verdict: tried and failed.** Each breaks a correct program with no fault, to spare a page in a crash.

@@ -31,3 +31,15 @@ If no wake asks, the node goes back to waking at once in that segment. A sleeper
 | Pass on all of a dynamic libc's wakes too | That blocks signals, which [redirects the first thread's](unlock-redirects-signal.md), and a sandbox may forbid it. |
 | See every `FUTEX_WAKE` with a BPF hook, and pass on what is left of it | It would be exact for any libc, and is the next thing to try. The turns that keep a busy lock fair rely on the watch's prompt wakes. |
 | Take the right before waking, if the word still differs at the shard | A waiter that never stores would then hold one. |
+
+## An attempt: stop those threads anyway
+A woken sleeper makes only a few stores, so we let the agent stop any thread for them. The expected failure with a handler then passed. But signals went astray with no fault. On each of three nodes, a threaded program took turns at one mutex for 5 s, and got SIGWINCH every millisecond.
+
+| | As it is | With the stop |
+|---|---|---|
+| A worker waits for the mutex: handlers that ran there, and not in the first thread | 2 of 7,231 | 45 of 8,165 |
+| The first thread waits, with no handler: EINTR from another thread's timed `recv` | 0 | 1,236 |
+
+The kernel queues even an ignored signal for a traced thread, and wakes another thread if that one is stopped. So sparing only the programs with handlers would not do.
+
+**Verdict: tried and failed.** It trades a page that a crash must hit within 200 ms for wrong answers in plain use, so it was undone. That does not show that no fix exists: the BPF hook above is still untried.

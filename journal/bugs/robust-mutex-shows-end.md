@@ -22,4 +22,19 @@ Found by the model tester `clients`, and still open. During a cut, a mutex outsi
 **Verdict: tried and failed.** The last row rules out every way that puts the word first, since the kernel abandons the list at a failed read. That read fails whenever the agent has died, and on Linux 6.12 [with SIGKILL pending](killed-dump-is-not-held.md).
 The mutex would then stay locked for the machine's other programs, which is worse than the bug. An ordinary unlock of such a mutex is no release either.
 
+## A hold before the list is read
+We had guessed that nothing can hold a thread before the kernel reads its list. That is wrong: a tracer's `PTRACE_EVENT_EXIT` stop comes first. We built that hold in a program outside Keyspan, and ended a mutex's owner 100 times for each row, on Linux 7.3.
+
+| The owner's end | EOWNERDEAD before the tracer let go |
+|---|---|
+| `_exit`, SIGSEGV, SIGKILL, or two SIGKILLs | 0 |
+| another thread's `_exit` or SIGSEGV | 0 |
+| `_exit`, with a SIGKILL at about the same time | 9 |
+| its thread's own exit, and then SIGKILL | 100 |
+| `exec` | 100 |
+
+**Verdict: tried and failed, as a whole fix.** A kill can end the stop, and `exec` has none before the list. It would narrow the bug, and left no mutex stuck. But every thread that might lock such a mutex would be traced for life, so no debugger could attach, and none of its stores could run at a shard. It was not built into Keyspan.
+
+Another idea was that a process with a robust list or a shared mapping is never silent. That cannot help. Silence only decides what another process's release saves, and here nobody makes a release: the kernel itself stores to the mutex. The bug shows even with no segment.
+
 **Test.** `test_a_robust_mutex_shows_no_end_during_a_cut` is expected to fail.

@@ -420,7 +420,7 @@ def test_a_child_from_before_an_attach_does_not_wait_for_its_parents_save(world)
     assert (world.victim.result(), has_ended) == (signal.SIGKILL, True)
 
 
-@pytest.mark.parametrize("how", ["vfork", "clone", "sibling", "settid"])
+@pytest.mark.parametrize("how", ["vfork", "clone", "sibling", "settid", "elder"])
 @pytest.mark.parametrize("program", ["lodger", "lodger-static"])
 def test_no_route_shows_a_sharers_end_before_a_save(world, program, how):
     pinner = Pinner(world)

@@ -72,6 +72,27 @@ def test_a_receive_that_waits_for_one_page_holds_up_no_other(stuck):
     assert receiver.poll() is None
 
 
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="known issue: neighbours-crash-loses-message")
+def test_a_crash_of_a_node_that_takes_the_buffers_page_loses_no_message(make_cluster):
+    cluster = make_cluster(nodes=4, config="[limits]\nmsgmnb = 4000000")
+    key, count = queue_apart_from(cluster, 3), 400
+    queue = f"libc.msgget({key}, 0)"
+
+    def drain(buffer):
+        return python(f"inbox = {buffer}\nwhile libc.msgrcv({queue}, inbox, 8000, 0, {NOWAIT}) > 0: print(flush=True)")
+
+    for _ in range(8):
+        wait_for("the repair", lambda: status_from(cluster, 3) and is_whole(cluster, range(4)))
+        cluster.run(0, python(f"libc.shmctl(libc.shmget(7, 0, 0), 0, None)\n"
+                              f"for _ in range({count}): libc.msgsnd({queue}, (1).to_bytes(8008, 'little'), 8000, 0)"))
+        cluster.start(3, python("w = attach(0o1000)\nprint(flush=True)\nwhile True: w[0] += 1"), stdout=subprocess.PIPE).stdout.readline()
+        receiver = cluster.start(1, drain("ctypes.byref(attach().contents, 64)"), stdout=subprocess.PIPE)
+        lines = "".join(receiver.stdout.readline() for _ in range(10))
+        cluster.drill("restart", 3)
+        lines += receiver.stdout.read() + cluster.run(0, drain("ctypes.create_string_buffer(8008)")).stdout
+        assert len(lines) == count
+
+
 def test_a_bad_pointer_into_a_segment_drops_its_message_as_on_linux(make_cluster):
     cluster = make_cluster(nodes=3)
     cluster.run(0, python("attach(0o1000), libc.msgget(100, 0o1600)"))
@@ -101,3 +122,33 @@ def test_a_receiver_whose_page_cannot_come_leaves_its_message(make_cluster):
     wait_for("the pages' return", lambda: is_whole(cluster, range(4)) and not status_from(cluster, 0)["pages"]["lost"])
     unserved = [receiver for receiver in receivers if not receiver.stdout.read()]
     assert unserved and [receive(cluster, key, 0) for _ in unserved] == [64] * len(unserved)
+
+
+WORKER = """
+w, queue, done = attach(), libc.msgget({key}, 0), libc.semget(0, 1, 0o600)
+inbox = ctypes.byref(w.contents, {offset})
+print(flush=True)
+while libc.msgrcv(queue, inbox, 8000, 0, 0) > 0:
+    print(flush=True)
+    libc.semop(done, (ctypes.c_short * 3)(0, 1, 0), 1)
+"""
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="known issue: blocked-tcp-loses-inbox-message")
+def test_workers_that_release_lose_no_message_on_a_node_with_no_tcp(make_cluster):
+    cluster = make_cluster(nodes=4, config="[limits]\nmsgmnb = 4000000")
+    key, count = queue_apart_from(cluster, 3), 60
+    queue = f"libc.msgget({key}, 0)"
+    cluster.run(0, python("libc.shmget(7, 16 << 20, 0o1600)"))
+    workers = [cluster.start(3, python(WORKER.format(key=key, offset=i << 20)), stdout=subprocess.PIPE) for i in range(16)]
+    for worker in workers:
+        worker.stdout.readline()
+    victim = members(ask(cluster, 0, "status"))[3]
+    chain = f"type filter hook input priority 0; ip daddr {victim['address'].partition(':')[0]} meta l4proto tcp drop;"
+    run_checked([*inside(cluster, "nft"), f"table ip wall {{ chain in {{ {chain} }}; }}"])
+    cluster.run(0, python(f"for i in range({count}): libc.msgsnd({queue}, bytes([i + 1]) * 8008, 8000, 0)"))
+    wait_for("the expulsion", lambda: members(ask(cluster, 0, "status"))[3]["incarnation"] != victim["incarnation"])
+    run_checked([*inside(cluster, "nft"), "delete table ip wall"])
+    received = "".join(worker.communicate(timeout=60)[0] for worker in workers)
+    left = cluster.run(0, python(f"while libc.msgrcv({queue}, ctypes.create_string_buffer(8008), 8000, 0, {NOWAIT}) > 0: print()")).stdout
+    assert len(received + left) == count

@@ -19,14 +19,17 @@ SWEEPER = r"""#include <signal.h>
 enum { kPages = 2048 };
 void leave(int signal) { _exit(0); }
 void tell(int signal) { write(1, "\n", 1), pause(), _exit(0); }
+void tell_and_wait(int signal) { write(1, "\n", 1), wait(0); }
 int main(int argc, char** argv) {
   const char mode = *argv[1];
   if (argc > 2 && fork()) wait(0), tell(0);
+  if (mode == 'w' && fork() == 0) pause();
   char (*pages)[4096] = shmat(shmget(1, kPages * 4096, IPC_CREAT | 0600), 0, 0);
   if (mode == 'f') return !memset(pages, 7, kPages * 4096);
   for (long i = mode == 'u' ? 57 : 0; mode == 'a' || mode == 'u'; ++i) if (i == kPages || pages[i][1] != 7) return i < kPages;
   if (mode == 's' && ptrace(PTRACE_TRACEME, 0, 0, 0) != 0) return puts("not traced");
   if (mode == 'e' || mode == 't') signal(SIGFPE, mode == 'e' ? leave : tell);
+  if (mode == 'w') signal(SIGFPE, tell_and_wait);
   for (long i = 0; i < kPages; ++i) pages[i][0] = kPages / (50 - i + pages[0][1]);  // by zero at page 57
 }"""
 
@@ -42,7 +45,8 @@ def agent_of(cluster, node):
     return int((cluster.directory / f"node{node}" / "agent.pid").read_text().split()[0])
 
 
-@pytest.mark.parametrize("way", ["die", "exit", "tell", "stop for a debugger"])
+@pytest.mark.parametrize("way", ["die", "exit", "tell", "stop for a debugger", pytest.param("wait", marks=pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="known issue: blocked-handler-risks-pages"))])
 def test_a_crash_after_the_end_loses_no_page(waiting, program, way):
     agent = agent_of(waiting, 4)
     with waiting.start(4, ["prlimit", "--core=0", program, way, "in a child"], stdout=subprocess.PIPE) as parent:

@@ -51,9 +51,10 @@ Concern concern_of_clone(pid_t thread, uint64_t flags, const Space* space) {
   const bool is_process = (flags & CLONE_THREAD) == 0;
   const bool announces = shim::announces_exit(flags);
   const bool uses_segments = (is_process || announces) && may_have_segments(thread, space);
+  const bool hides = shim::makes_hidden_lodger(flags) && !warden::has_own_filter(thread);
   return {.before = shares_undo || (uses_segments && announces) || lacks_exit_word(thread, flags, space),
-          .after = shares_undo || (uses_segments && is_process),
-          .lodges_child = uses_segments && shim::makes_lodger(flags)};
+          .after = shares_undo || (uses_segments && is_process) || hides,
+          .lodges_child = (uses_segments && shim::makes_lodger(flags)) || hides};
 }
 
 // A thread's robust list gives the layout of its libc's mutexes. glibc registers one whether or not it has a

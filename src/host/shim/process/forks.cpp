@@ -73,6 +73,10 @@ bool has_nodes_pids() {
   return size > 0 && pid_named({name, static_cast<size_t>(size)}) == raw(SYS_getpid);
 }
 
+void lodge() {
+  if (!may_have_own_filter() && has_nodes_pids()) get_exit_word();
+}
+
 // The child finds `start` in its copy of the parent's stack.
 int start_child(void* start) {
   note_fork(0);
@@ -81,7 +85,7 @@ int start_child(void* start) {
 
 // The child finds `start` on its own stack.
 int start_sharer(void* start) {
-  note_sharing(0, 0);
+  lodge();
   return static_cast<Start*>(start)->body(static_cast<Start*>(start)->argument);
 }
 
@@ -117,8 +121,8 @@ long note_sharing(uint64_t flags, long result) {
   if ((flags & CLONE_VFORK) != 0) {
     if (result > 0) ring(pager::Bell::Release);
     if (result > 0 && may_have_threads()) ring(pager::Bell::Release);  // that answer may have been another's
-  } else if (result == 0 && is_guarded() && !may_have_own_filter() && has_nodes_pids()) {
-    get_exit_word();
+  } else if (result == 0 && (is_guarded() || makes_hidden_lodger(flags))) {
+    lodge();
   }
   return result;
 }
@@ -175,7 +179,8 @@ KS_REPLACE_FOR_LIBC(int, clone, "2.2.5", Body* body, void* stack, int flags, voi
   va_end(rest);
   if (announces_exit(flags) && !allows_exit_word(reinterpret_cast<uintptr_t>(child_tid)))
     return to_libc(-EINVAL);
-  if (makes_lodger(flags) && body != nullptr && stack != nullptr && is_guarded()) {
+  if (makes_lodger(flags) && body != nullptr && stack != nullptr &&
+      (is_guarded() || makes_hidden_lodger(flags))) {
     stack = argument =
         new (static_cast<Start*>(stack) - 1) Start{std::exchange(body, start_sharer), argument};
   }

@@ -16,6 +16,12 @@ constexpr bool makes_lodger(uint64_t flags) {
   return (flags & (CLONE_VM | CLONE_THREAD | CLONE_VFORK)) == CLONE_VM;
 }
 
+// The agent's search of such a child's forebears would miss its memory. So it needs an exit word even if that
+// memory has no segment yet. Other children are spared, since a word takes over 1 KB of their stacks.
+constexpr bool makes_hidden_lodger(uint64_t flags) {
+  return makes_lodger(flags) && (flags & (CLONE_PARENT | CLONE_CHILD_SETTID)) != 0;
+}
+
 // False, with a message, for a clone or clone3 whose word is in a segment.
 bool allows_clone(const programs::SystemCall& call);
 
