@@ -4,8 +4,10 @@
 
 **Cause.** An inherited file is a stream to the worker's kernel, and the filter held only those 32-bit calls that concern pipes.
 
-**Fix.** It also holds `lseek`, `_llseek`, `mmap2`, and the reads and writes that name an offset.
+**Fix.** It also holds `lseek`, `_llseek`, and the reads and writes that name an offset.
 
 **Test.** `test_a_32_bit_program_moves_about_in_its_output` in `spread.files` got ESPIPE without the fix.
 
 **Cost.** Those calls pass the tracer, as a 64-bit program's do.
+
+**What is left.** A second model tester found that a held 32-bit call can give EINTR, since a 32-bit `sigaction` gets no process traced. Writes did so before. We had held `mmap2` too, and undid that. `F_SETFL` is not held either. `spread-narrow-program-differs` lists these, and its expected failure shows only the last.

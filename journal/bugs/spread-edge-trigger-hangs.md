@@ -4,8 +4,10 @@
 
 **Cause.** A read that got all that it asked for left the local pipe marked as readable. If the next request came before the next poll, the mark never changed, so there was no edge.
 
-**Fix.** Every read clears the mark, and the stand-in sets it again if bytes are there. A look at the pipe after the read would not do, since a write can come between the two.
+**Fix.** The stand-in looks at the pipe after each full read. A write that comes before that look, or to a pipe that is not empty, still gives no edge, so the bug stays listed.
+
+**What failed.** We first cleared the mark after every read. A second model tester found that a closed pipe then never showed as readable again: a loop of `poll` and `read` copied 4,096 bytes of 40,000. `test_a_closed_pipe_stays_readable_until_it_is_empty` guards that.
 
 **Test.** `test_each_request_that_fills_an_emptied_pipe_is_an_edge` in `spread.pipes` got one answer of 60 without the fix.
 
-**Cost.** Two more small messages for each read that leaves bytes in the pipe.
+**Cost.** One more system call in the stand-in for each full read.

@@ -3,9 +3,10 @@
 import json
 import subprocess
 import textwrap
+from pathlib import Path
 
 import pytest
-from localcluster import BareKernel, LocalCluster
+from localcluster import BareKernel, LocalCluster, run_checked
 
 PRELUDE = """
 import ctypes, os, signal, sys, time
@@ -81,3 +82,9 @@ class SpreadCluster(LocalCluster):
 
     def processes(self, *options, node=0):
         return json.loads(self.keyspan("ps", "--node", node, "--json", *options).stdout)
+
+
+def build_32_bit(body):
+    """Makes ./narrow, which runs those statements of C."""
+    source = f'#include "{Path(__file__).with_name("call32.h")}"\nvoid _start(void) {{ {body}; call(kExit, 0, 0, 0, 0, 0); }}'
+    run_checked("gcc -m32 -nostdlib -static -fno-pie -fno-stack-protector -x c - -o narrow".split(), input=source)

@@ -71,3 +71,14 @@ def test_a_new_mapping_has_all_of_a_file_that_has_grown(cluster, folder, sharing
         ''', lambda: os.dup2(os.open("data", 0), 0))
         os.write(data, b"b" * 20000); os.kill(pid, SIGRTMIN); say(wait(pid))
     """)
+
+
+def test_a_large_read_takes_only_what_fits_its_memory(cluster, folder):
+    agree(cluster, folder, """
+        os.system("seq 2000000 >data")
+        say(wait(start('''
+        libc.mmap.restype = ctypes.c_void_p; pages = libc.mmap(None, 4 << 20, 3, 0x22, -1, 0)
+        libc.mprotect(ctypes.c_void_p(pages + (1 << 20)), 3 << 20, 0)
+        for count in 4 << 20, -1: say(libc.read(0, ctypes.c_void_p(pages), ctypes.c_long(count)), os.lseek(0, 0, 1))
+        ''', lambda: os.dup2(os.open("data", 0), 0))))
+    """)

@@ -3,7 +3,7 @@
 import ctypes
 
 import pytest
-from jobs import agree
+from jobs import agree, build_32_bit
 from test_known_issues import known
 
 
@@ -110,4 +110,39 @@ def test_a_subreaper_gets_the_status_of_a_workers_orphan(cluster, folder):
     agree(cluster, folder, """
         libc.prctl(36, 1, 0, 0, 0); gate = libc.semget(0, 1, 0o600)
         wait(start(f"os.fork() or (take({gate}), os._exit(7))")); semop(gate, 1); say(os.wait()[1])
+    """)
+
+
+@known("spread-narrow-program-differs")
+def test_a_32_bit_program_can_make_its_log_append(cluster, folder):
+    build_32_bit('enum { kFcntl = 221, kSetFlags = 4 }; call(kFcntl, 2, kSetFlags, 02000, 0, 0); call(kWrite, 2, (long)"b", 1, 0, 0)')
+    agree(cluster, folder, """
+        os.system("printf a >log")
+        wait(start("os.execv('narrow', ['narrow'])", lambda: os.dup2(os.open("log", os.O_WRONLY), 2))); say(open("log").read())
+    """)
+
+
+@known("spread-edge-trigger-hangs")
+def test_a_write_to_a_pipe_that_is_not_empty_is_an_edge(cluster, folder):
+    agree(cluster, folder, """
+        out, into = os.pipe(); os.write(into, b"a")
+        pid = start_ready('''
+        import select
+        events = select.epoll(); events.register(0, select.EPOLLIN | select.EPOLLET); events.poll(); events.poll(0)
+        ready(); sigwait([SIGRTMIN]); say(events.poll(0))
+        ''', lambda: os.dup2(out, 0))
+        os.write(into, b"b"); os.kill(pid, SIGRTMIN); wait(pid)
+    """)
+
+
+@known("spread-mapping-breaks-append")
+def test_an_append_after_a_mapping_stays_within_its_limit(cluster, folder):
+    agree(cluster, folder, """
+        log = os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+        wait(start('''
+        import resource
+        resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 20, 1 << 20))
+        reading, appending = os.open("/dev/stderr", 0), os.open("/dev/stderr", os.O_WRONLY | os.O_APPEND)
+        os.write(2, b"a"); libc.mmap(None, 1, 1, 2, reading, 0); say(libc.write(appending, b"b", 1))
+        ''', lambda: os.dup2(log, 2)))
     """)

@@ -1,7 +1,7 @@
 """Each call on a forwarded pipe or terminal is made on the real one, and gives its result. The kernel is the judge."""
 
 import pytest
-from jobs import agree
+from jobs import agree, build_32_bit
 from localcluster import BIN
 
 
@@ -330,4 +330,13 @@ def test_each_request_that_fills_an_emptied_pipe_is_an_edge(cluster, folder):
         ''', lambda: (os.dup2(orders, 0), os.dup2(deliver, 1))); os.close(deliver)
         for _ in range(60): os.write(give, b"12345678"); say(os.read(results, 99))
         say(wait(pid))
+    """)
+
+
+def test_a_closed_pipe_stays_readable_until_it_is_empty(cluster, folder):
+    build_32_bit("""enum { kRead = 3, kPoll = 168 }; static short entry[4] = {0, 0, 1}; char byte;
+        while (call(kPoll, (long)entry, 1, -1, 0, 0) && entry[3] & 1) call(kWrite, 1, (long)&byte, call(kRead, 0, (long)&byte, 1, 0, 0), 0, 0)""")
+    agree(cluster, folder, """
+        out, into = os.pipe(); os.write(into, b"0123456789"); os.close(into)
+        say(wait(start("os.execv('narrow', ['narrow'])", lambda: os.dup2(out, 0))))
     """)

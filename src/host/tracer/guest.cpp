@@ -112,8 +112,7 @@ constexpr std::pair<int, int> kTwinsOf32BitCalls[] = {{3, SYS_read},
                                                       {180, SYS_pread64},
                                                       {181, SYS_pwrite64},
                                                       {333, SYS_preadv},
-                                                      {334, SYS_pwritev},
-                                                      {192, SYS_mmap}};
+                                                      {334, SYS_pwritev}};
 
 Guest* the_guest = nullptr;
 
@@ -182,9 +181,6 @@ SystemCall Guest::native_call_in(const seccomp_notif& notice) {
       if (notice.data.nr == kLongSeek32)
         return {SYS_lseek, {words[0], words[1] << 32 | words[2], words[4], words[3]}};
       words[1] = static_cast<int32_t>(words[1]);
-      break;
-    case SYS_mmap:  // the filter holds an anonymous one too, which concerns no descriptor
-      if ((words[3] & MAP_ANONYMOUS) != 0) return {SYS_mmap, {0, 0, 0, 0, -1}};
       break;
     default:
       break;

@@ -16,8 +16,7 @@ enum class Topic : uint64_t {
   SemaphoreLink,
   KeysLastUse,
   PathsLastDevice,
-  PathWasOnDevice,
-  PathsOwner
+  PathWasOnDevice
 };
 
 // Never 0.

@@ -17,11 +17,11 @@ void FileCalls::serve(Transfer transfer) {
 }
 
 void FileCalls::carry_on() {
-  const auto& [call, descriptor, offset, flags, done, is_split, is_kept] = transfers_.front();
+  const auto& [call, descriptor, offset, flags, done, is_split, kept] = transfers_.front();
   const int64_t size = std::min(Channel::kLargestPiece, call.size() - done);
   if (call.is_read()) {
-    if (!offset && size < call.size() && !is_split && !is_kept) return read_whole();
-    return read({.verb = is_kept ? FileCall::Verb::TakePiece : FileCall::Verb::Read,
+    if (!offset && size < call.size() && !is_split && !kept) return read_whole();
+    return read({.verb = kept ? FileCall::Verb::TakePiece : FileCall::Verb::Read,
                  .descriptor = descriptor,
                  .offset = offset ? *offset + done : -1},
                 size);
@@ -44,8 +44,8 @@ void FileCalls::read_whole() {
                .size = static_cast<uint64_t>(first.call.size())},
               [this, &first](const FileAnswer& got) {
                 first.is_split = got.result == -ENOMEM;
-                first.is_kept = got.result >= 0;
-                first.is_split || first.is_kept ? carry_on() : end(got.result);
+                if (got.result >= 0) first.kept = got.result;
+                first.is_split || first.kept ? carry_on() : end(got.result);
               });
 }
 
@@ -85,6 +85,13 @@ void FileCalls::write(FileCall made, int64_t size) {
 }
 
 void FileCalls::end(int64_t result) {
+  // What did not fit the caller's memory is left for the next read.
+  if (Transfer& first = transfers_.front(); first.kept > first.done) {
+    const int64_t back = first.done - std::exchange(first.kept, std::nullopt).value_or(0);
+    return void(origin_.ask(
+        0, {.verb = FileCall::Verb::Seek, .descriptor = first.descriptor, .offset = back, .flags = SEEK_CUR},
+        [=, this](const FileAnswer&) { end(result); }));
+  }
   const HeldCall call = std::move(transfers_.front().call);
   transfers_.pop_front();
   if (!transfers_.empty()) carry_on();

@@ -20,8 +20,8 @@ class FileCalls {
     std::optional<int64_t> offset;  // empty for the file's own
     int flags = 0;                  // of a write, as for `open`
     int64_t done = 0;
-    bool is_split = false;  // the stand-in has no room for the whole call
-    bool is_kept = false;   // the stand-in has made the whole read
+    bool is_split = false;        // the stand-in has no room for the whole call
+    std::optional<int64_t> kept;  // the count of the whole read, once the stand-in has made it
   };
 
   FileCalls(OriginCalls& origin, Copier& copier) : origin_(origin), copier_(copier) {}

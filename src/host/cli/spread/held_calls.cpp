@@ -120,8 +120,8 @@ void HeldCalls::serve_regular(const HeldCall& call, int descriptor) {
         origin_.ask(call.thread(), {.verb = FileCall::Verb::CountUnread, .descriptor = descriptor},
                     [call](const FileAnswer& got) { call.answer_at(call.arguments[2], got.result); }));
   }
-  // The kernel brings such a read to RemoteFiles in one request.
-  const bool is_short_read = call.number == SYS_read && call.size() <= Channel::kLargestPiece;
+  // The kernel brings such a read to RemoteFiles in one request, or refuses its negative count.
+  const bool is_short_read = call.number == SYS_read && call.arguments[2] <= Channel::kLargestPiece;
   if (call.offset() ? call.offset() < 0 : is_short_read || call.size() == 0) return call.answer();
   files_.serve({call, descriptor, call.offset(), call.write_flags()});
 }

@@ -86,9 +86,10 @@ int64_t RealPipes::transfer(const PipeCall& call, std::string& bytes) {
                              : move_without_waiting(pipe.file.get(), pipe.direction, bytes, call.may_stop);
   if (result == -EPIPE) {
     tell(call.stream, POLLERR);
-  } else if (result < std::ssize(bytes) || call.verb == Verb::Read) {
-    // A full read may have emptied the pipe, and EPOLLET then needs an edge for what comes next.
+  } else if (result < std::ssize(bytes)) {
     tell(call.stream, result == -EAGAIN ? 0 : pipe.told & ~pipe.direction);
+  } else if (call.verb == Verb::Read) {
+    look(call.stream);  // if the pipe is now empty, EPOLLET needs an edge for what comes next
   }
   return result;
 }

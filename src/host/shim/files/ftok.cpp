@@ -4,16 +4,13 @@
 #include <sys/ipc.h>
 
 #include <algorithm>
-#include <csignal>
 #include <cstring>
 
 #include "abi/path_hash.h"
 #include "shim/files/sightings.h"
 #include "shim/ipc/exchange.h"
-#include "shim/loader/loaded_object.h"
 #include "shim/memory/foreign_code.h"
 #include "shim/runtime/agent.h"
-#include "shim/runtime/bad_pointers.h"
 #include "shim/runtime/kernel.h"
 #include "shim/runtime/latest.h"
 #include "sysv/files/path_key.h"
@@ -39,12 +36,6 @@ constinit std::atomic<uint32_t> clues_noted = 0;
 constinit Latest<std::atomic<uint64_t>, 256> given_keys{};
 constinit std::atomic<bool> has_warned = false;
 
-constinit bool is_rm = false;
-
-__attribute__((constructor)) void note_command(int count, char** words) {
-  is_rm = count > 0 && (std::string_view(words[0]) == "rm" || std::string_view(words[0]).ends_with("/rm"));
-}
-
 // libc's formula, without the project.
 uint32_t formula(uint64_t inode, uint64_t device) { return (inode & 0xffff) | (device & 0xff) << 16; }
 
@@ -61,10 +52,9 @@ struct ClusterKey {
 constexpr char kRecordLost[] =
     "the cluster has lost a shard, so ftok's key may differ from one that it gave before for ";
 
-constexpr uint64_t kAnyone = 1;  // an author whose memo every machine may replace
-
 // Where ftok last found a file at this path: a pid of the node, below the device_tag.
 sysv::Memo last_device_memo(uint64_t path) {
+  constexpr uint64_t kAnyone = 1;
   return {.name = sysv::digest(sysv::Topic::PathsLastDevice, path), .author = kAnyone, .expendable = 1};
 }
 
@@ -77,20 +67,6 @@ uint64_t device_tag(const Sighting& file) {
 // Has a value once ftok has found a file at the path on this machine.
 sysv::Memo own_copy_memo(const Sighting& file, uint64_t value = 0) {
   return {sysv::digest(sysv::Topic::PathWasOnDevice, file.path, file.device), value, file.device, 1};
-}
-
-constexpr uint64_t kRemoved = sysv::Memo::kValueMask;
-
-// Reads or sets one more than the owner of the file that ftok last found at the path, or kRemoved if a
-// machine without a copy has since tried to remove it. 0 if unknown, since unlink must work without an agent.
-uint64_t owner_memo(const Sighting& file, uint64_t value = 0) {
-  const sysv::Memo memo{sysv::digest(sysv::Topic::PathsOwner, file.path), value, kAnyone, 1};
-  return std::max(ask_cluster(memo, Need::Optional), 0L) & sysv::Memo::kValueMask;
-}
-
-// Whether it is local, and in no container's own mount.
-bool is_machines_own(const Sighting& file) {
-  return file.path != 0 && file.reach == Sighting::Reach::Local && file.bound_from == 0;
 }
 
 sysv::PathKey search_path(const Sighting& file, uint32_t own_key) {
@@ -235,7 +211,7 @@ long key_of_missing(const char* path) {
   const long last = file.path != 0 ? ask_cluster(last_device_memo(file.path)) : 0;
   const uint64_t device = last & sysv::Memo::kValueMask & ~kPidMask;
   if (last < 0 || device == 0 || device == device_tag(file)) return -ENOENT;
-  if (is_machines_own(file) && owner_memo(file) != kRemoved &&
+  if (file.reach == Sighting::Reach::Local && file.bound_from == 0 &&
       (ask_cluster(own_copy_memo(file)) & sysv::Memo::kValueMask) == 0 && is_on_node(path, last & kPidMask)) {
     const sysv::PathKey found = search_path(file, file.path & kFileKeyMask);
     if (found.error != 0) return -found.error;
@@ -251,15 +227,6 @@ long key_of_missing(const char* path) {
         path);
   }
   return -ENOENT;
-}
-
-// The other machine's file stays, and only stops lending its key. So a mistake here gives what ftok would
-// give without that machine: ENOENT, with a message. It takes the rights that /tmp would ask for.
-[[gnu::noinline]] void record_removal(const char* path) {
-  const Sighting file = imagine(path);
-  const uint64_t owner = is_machines_own(file) ? owner_memo(file) : 0;
-  const uint64_t user = raw(SYS_geteuid);
-  if (owner != 0 && (user == 0 || user + 1 == owner)) owner_memo(file, kRemoved);
 }
 
 // Fills in the numbers from which libc's formula makes the key.
@@ -280,15 +247,6 @@ void note_stat(const FileName& name, const struct statx& file, const devices::Pl
   const size_t length = std::strlen(name.path);
   clue.path[0] = '\0';
   if (length < sizeof(clue.path)) std::memcpy(clue.path, name.path, length + 1);
-}
-
-// Other programs seldom remove a key file, and would pay a round trip for each file that they do not find.
-void note_missed_removal(int folder, const char* path) {
-  if (may_have_own_filter() || (folder != AT_FDCWD && *path != '/')) return;
-  if (!is_rm && !LoadedObject::executable().imports("ftok")) return;
-  stack_t stack{};  // a handler's own may have no room for a path
-  raw(SYS_sigaltstack, nullptr, &stack);
-  if ((stack.ss_flags & SS_ONSTACK) == 0) record_removal(path);
 }
 
 void review_key(key_t key) {
@@ -321,7 +279,6 @@ long stat_for_ftok(const char* path, struct stat& file) {
   const auto [key, doubt] = real ? ClusterKey{*real} : key_of(sighting);
   if (doubt != nullptr) warn(doubt, path);
   if (key >= 0) given_keys.add(tag_of(sighting) | key);
-  if (key >= 0 && is_machines_own(sighting)) owner_memo(sighting, uint64_t{file.st_uid} + 1);
   return spell(key, file);
 }
 

@@ -12,9 +12,6 @@ namespace keyspan::shim {
 // sysv/files/file_keys.h and path_key.h. Returns 0 or -errno.
 long stat_for_ftok(const char* path, struct stat& file);
 
-// After an unlink has given ENOENT. On one machine it might have removed the file that ftok finds on another.
-void note_missed_removal(int folder, const char* path);
-
 // Remembers a file that the program may make a key from.
 void note_stat(const FileName& name, const struct statx& file, const devices::Place& place);
 

@@ -41,8 +41,8 @@ std::string_view real_path(int descriptor, const char* given, char (&buffer)[PAT
 }
 
 template <class Request>
-long ask(const Request& request, Need need) {
-  return tell_agent({.op = programs::Op::Ftok, .length = sizeof(request)}, &request, need);
+long ask(const Request& request) {
+  return tell_agent({.op = programs::Op::Ftok, .length = sizeof(request)}, &request, Need::Essential);
 }
 
 }  // namespace
@@ -136,8 +136,8 @@ long sight_by_name(int folder, const char* path, Sighting& sighting) {
   return error;
 }
 
-long ask_cluster(const Sighting& sighting) { return ask(sighting, Need::Essential); }
+long ask_cluster(const Sighting& sighting) { return ask(sighting); }
 
-long ask_cluster(const sysv::Memo& memo, Need need) { return ask(memo, need); }
+long ask_cluster(const sysv::Memo& memo) { return ask(memo); }
 
 }  // namespace keyspan::shim

@@ -6,7 +6,6 @@
 #include <string_view>
 
 #include "shim/files/devices.h"
-#include "shim/ipc/seat.h"
 #include "sysv/files/memo.h"
 #include "sysv/files/memo_names.h"
 #include "sysv/files/sighting.h"
@@ -30,6 +29,6 @@ long sight_by_name(int folder, const char* path, sysv::Sighting& sighting);
 
 // These return the answer of the request's shard, or -errno.
 long ask_cluster(const sysv::Sighting& sighting);
-long ask_cluster(const sysv::Memo& memo, Need need = Need::Essential);
+long ask_cluster(const sysv::Memo& memo);
 
 }  // namespace keyspan::shim

@@ -21,7 +21,6 @@
 #include <utility>
 
 #include "abi/path_hash.h"
-#include "shim/files/ftok.h"
 #include "shim/files/sightings.h"
 #include "shim/ipc/calls.h"
 #include "shim/ipc/seat.h"
@@ -287,12 +286,6 @@ void show_semaphore(int32_t id) {
   if (!file.name().empty() && file.list(id, name.owner) && !has_name() && file.is_listed(id)) file.unmark();
 }
 
-int after_removal(int result, int folder, const char* path) {
-  if (result == 0 || errno != ENOENT) return result;
-  note_missed_removal(folder, path);
-  return to_libc(-ENOENT);
-}
-
 }  // namespace
 
 bool has_named_semaphore(uintptr_t page) { return open_semaphores.has_one_in(page); }
@@ -392,18 +385,18 @@ KS_REPLACE(int, sem_unlink, const char* name) {
 
 KS_REPLACE_FOR_LIBC(int, unlink, "2.2.5", const char* path) {
   const std::optional<long> result = review_removal({SYS_unlink, {reinterpret_cast<long>(path)}});
-  return result ? to_libc(*result) : after_removal(next_unlink.get()(path), AT_FDCWD, path);
+  return result ? to_libc(*result) : next_unlink.get()(path);
 }
 
 KS_REPLACE_FOR_LIBC(int, remove, "2.2.5", const char* path) {
   const std::optional<long> result = review_removal({SYS_unlink, {reinterpret_cast<long>(path)}});
-  return result ? to_libc(*result) : after_removal(next_remove.get()(path), AT_FDCWD, path);
+  return result ? to_libc(*result) : next_remove.get()(path);
 }
 
 KS_REPLACE(int, unlinkat, int folder, const char* path, int flags) {
   const std::optional<long> result =
       review_removal({SYS_unlinkat, {folder, reinterpret_cast<long>(path), flags}});
-  return result ? to_libc(*result) : after_removal(next_unlinkat.get()(folder, path, flags), folder, path);
+  return result ? to_libc(*result) : next_unlinkat.get()(folder, path, flags);
 }
 
 }  // namespace keyspan::shim
