@@ -8,4 +8,4 @@
 
 **Untried.** Making no proof beside any handler that makes a system call. That is exact, and would slow every program that reaps its children in a handler.
 
-**Test.** The `wait` case of `test_a_crash_after_the_end_loses_no_page` in `memory.ended_loops` is expected to fail.
+**Test.** `test_a_crash_spares_the_pages_of_a_loop_whose_handler_blocks` in `memory.ended_loops` is expected to fail.

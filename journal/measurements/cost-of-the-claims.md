@@ -72,3 +72,19 @@ The same comparison, with 3b467c42. The three rows of messages, the farm and the
 | transpose | 3.47, 3.58, 4.53 | 4.24, 3.86, 3.95 |
 | pipeline | 6.58, 6.24, 6.61 | 7.35, 6.94, 6.95 |
 | `stencil3d-zero` | 5.43, 6.18, 6.01 | 6.55, 6.15, 5.94 |
+
+## Release 0.7.0
+
+The same comparison, with 875c47d6. The programs had `--length 0.1 --repeats 1`. The ranges of `semop`, `msgsnd` and the pipeline overlap. The manual's lazy rows are still d8d8f46e's.
+
+| | 0.6.0 | 875c47d6 |
+|---|---|---|
+| `semop`, p50 in µs | 124, 152, 122 | 145, 161, 134 |
+| `msgsnd` | 118, 158, 120 | 147, 158, 161 |
+| `msgrcv` | 106, 135, 109 | 179, 190, 199 |
+| a message to a blocked receiver | 408, 446, 401 | 655, 614, 565 |
+| task farm, times the kernel | 1.94, 1.90, 2.02 | 2.19, 2.25, 2.08 |
+| pipeline | 6.72, 8.10, 6.56 | 7.38, 7.32, 7.46 |
+| `stencil-fortran` | 13.25, 12.62, 12.73 | 14.92, 15.35, 14.39 |
+
+We expected that stencil to lose its proofs to gfortran's handler, but it takes as many faults as before. Why was not traced.

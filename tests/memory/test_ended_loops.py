@@ -19,17 +19,14 @@ SWEEPER = r"""#include <signal.h>
 enum { kPages = 2048 };
 void leave(int signal) { _exit(0); }
 void tell(int signal) { write(1, "\n", 1), pause(), _exit(0); }
-void tell_and_wait(int signal) { write(1, "\n", 1), wait(0); }
 int main(int argc, char** argv) {
   const char mode = *argv[1];
   if (argc > 2 && fork()) wait(0), tell(0);
-  if (mode == 'w' && fork() == 0) pause();
   char (*pages)[4096] = shmat(shmget(1, kPages * 4096, IPC_CREAT | 0600), 0, 0);
   if (mode == 'f') return !memset(pages, 7, kPages * 4096);
   for (long i = mode == 'u' ? 57 : 0; mode == 'a' || mode == 'u'; ++i) if (i == kPages || pages[i][1] != 7) return i < kPages;
   if (mode == 's' && ptrace(PTRACE_TRACEME, 0, 0, 0) != 0) return puts("not traced");
   if (mode == 'e' || mode == 't') signal(SIGFPE, mode == 'e' ? leave : tell);
-  if (mode == 'w') signal(SIGFPE, tell_and_wait);
   for (long i = 0; i < kPages; ++i) pages[i][0] = kPages / (50 - i + pages[0][1]);  // by zero at page 57
 }"""
 
@@ -45,8 +42,7 @@ def agent_of(cluster, node):
     return int((cluster.directory / f"node{node}" / "agent.pid").read_text().split()[0])
 
 
-@pytest.mark.parametrize("way", ["die", "exit", "tell", "stop for a debugger", pytest.param("wait", marks=pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="known issue: blocked-handler-risks-pages"))])
+@pytest.mark.parametrize("way", ["die", "exit", "tell", "stop for a debugger"])
 def test_a_crash_after_the_end_loses_no_page(waiting, program, way):
     agent = agent_of(waiting, 4)
     with waiting.start(4, ["prlimit", "--core=0", program, way, "in a child"], stdout=subprocess.PIPE) as parent:
@@ -78,3 +74,29 @@ def test_a_crash_spares_the_page_of_a_store_that_a_handler_jumped_out_of(waiting
             pytest.skip("the store ended before the alarm")
         os.kill(agent_of(waiting, 4), signal.SIGKILL)
     assert waiting.run(0, [program, "all"], check=False).returncode == 0
+
+
+WAITER = r"""#include <signal.h>
+#include <sys/shm.h>
+#include <sys/wait.h>
+#include <unistd.h>
+void tell(int signal) { write(1, "\n", 1), wait(0); }
+int main(int argc, char** argv) {
+  char (*pages)[4096] = shmat(shmget(1, 0, 0), 0, 0);
+  if (argc > 1) return pages[2000][1] != 7;
+  if (fork() == 0) pause();
+  signal(SIGALRM, tell), ualarm(150000, 0);
+  for (long i = 0; i < 2048; ++i) pages[i][0] = 1;
+  write(1, "done\n", 5);
+}"""
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="known issue: blocked-handler-risks-pages")
+def test_a_crash_spares_the_pages_of_a_loop_whose_handler_blocks(waiting, program, tmp_path):
+    run_checked(["gcc", "-O2", "-x", "c", "-", "-o", tmp_path / "waiter"], input=WAITER)
+    with Weather(waiting, "--delay-ms", 15), waiting.start(4, [tmp_path / "waiter"], stdout=subprocess.PIPE) as waiter:
+        line = waiter.stdout.readline()
+        os.kill(agent_of(waiting, 4), signal.SIGKILL)
+    if line != "\n":
+        pytest.skip("the loop ended before the alarm")
+    assert waiting.run(0, [tmp_path / "waiter", "check"], check=False).returncode == 0
