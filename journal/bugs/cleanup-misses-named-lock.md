@@ -14,8 +14,8 @@ A node's first `sem_open` also says which file to remove if the value is 0, nobo
 **Tests.** Four in `clients.named_semaphores`, from `test_a_clean_up_by_pattern_frees_a_semaphore_that_a_dead_machine_left_held` on.
 
 **Cost.** Two `stat` calls for each folder that a program opens. A listing of `/dev/shm` takes a round of all object shards for each 256 names, and a call for each name, so it waits through a fault as `ipcs` does.
-Like a link from `sem_open`, such a link outlasts a `sem_unlink` on another node.
+At first such a link [outlasted a `sem_unlink` on another node](listing-blocks-semaphore-name.md).
 
 **Rejected.** Adding the names in `readdir` leaves no links behind, but `ls -l` and `du` would then fail on them.
 
-**What is left** is `cleanup-misses-named-lock`. A static program's listing would need a stop in the tracer at every `getdents64`, which was not built. A program's own seccomp filter might kill it for the shim's calls.
+**What is left** is `cleanup-misses-named-lock`. A static program's listing would need a stop in the tracer at every `getdents64`, which was not built. A program's own seccomp filter might kill it for the shim's calls. `scandir` and its like also pass the listing by.

@@ -218,6 +218,38 @@ def test_a_sleeper_that_was_stopped_in_a_cut_takes_nothing_later(world, kind):
     assert world.victim.result() == "EINTR"
 
 
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="known issue: stopped-semop-restarts")
+def test_a_semop_that_was_stopped_just_before_a_post_gives_eintr(world):
+    take, give, _ = taking(world, "value")
+    world.victim.begin(take)
+    world.settle(world.victim)
+    world.machines.drill("cut", VICTIM)
+    try:
+        world.victim.signal(signal.SIGSTOP)
+        await_waking(world.victim)
+        world.observer(give)
+    finally:
+        world.machines.drill("heal")
+    world.victim.await_stop()
+    world.victim.signal(signal.SIGCONT)
+    assert world.victim.result() == "EINTR"
+
+
+def test_a_semop_that_was_stopped_just_after_a_post_succeeds(world):
+    take, give, _ = taking(world, "value")
+    world.victim.begin(take)
+    world.settle(world.victim)
+    with stalled(world):
+        eventually(lambda: world.machines.ask_agent(0, "status")["nodes"][VICTIM]["state"] == "suspected")
+        time.sleep(0.4)  # the agent will date the stop near the start of its stall
+        assert world.observer(give) == 0
+        world.victim.signal(signal.SIGSTOP)
+        await_waking(world.victim)
+    world.victim.await_stop()
+    world.victim.signal(signal.SIGCONT)
+    assert world.victim.result() == 0
+
+
 @pytest.mark.parametrize("kind, number", [("value", signal.SIGKILL), ("room", signal.SIGUSR1)])
 def test_a_signalled_call_leaves_what_comes_later_though_its_clock_is_ahead(tmp_path, monkeypatch, kind, number):
     with own_clocks(tmp_path, monkeypatch) as world:
