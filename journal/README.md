@@ -925,3 +925,4 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A large read into a partly bad buffer skipped input](bugs/spread-faulting-read-skips.md)
 - [An append after a mapping exceeded a small file's size limit](bugs/spread-mapping-breaks-append.md)
 - [A slow `sem_unlink` removed the link of the name's next semaphore](bugs/unlink-removes-successors-link.md)
+- [A shutdown beside a suspected node left an agent running](bugs/shutdown-can-leave-agent.md)
