@@ -926,3 +926,4 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [An append after a mapping exceeded a small file's size limit](bugs/spread-mapping-breaks-append.md)
 - [A slow `sem_unlink` removed the link of the name's next semaphore](bugs/unlink-removes-successors-link.md)
 - [A shutdown beside a suspected node left an agent running](bugs/shutdown-can-leave-agent.md)
+- [The test of `getppid` and signals raced its own thread](bugs/getppid-test-raced-its-own-thread.md)

@@ -48,21 +48,22 @@ def test_an_exec_that_fails_leaves_another_threads_guarded(cluster, who):
 
 
 def test_a_first_thread_that_polls_getppid_gets_the_signals(cluster, tmp_path):
-    """Each is sent once the last was handled. Only the first can find it with signals blocked, in pthread_create."""
+    """Each is sent once the last was handled, and none before it has left pthread_create, which blocks signals."""
     source = """#include <pthread.h>
 #include <signal.h>
 #include <unistd.h>
 _Thread_local volatile int here;
-volatile int handled;
+volatile int handled, polls;
 void count(int signal) { ++here, ++handled; }
 void* send_all(void* unused) {
+  while (!polls) usleep(500);
   for (int sent = 1; sent <= 100; ++sent)
     for (kill(getpid(), SIGUSR1); handled < sent;) usleep(500);
-  _exit(here > 1);
+  _exit(here > 0);
 }
 int main(void) {
   sigaction(SIGUSR1, &(struct sigaction){.sa_handler = count, .sa_flags = SA_NODEFER}, 0);
-  for (pthread_create(&(pthread_t){0}, 0, send_all, 0);;) getppid();
+  for (pthread_create(&(pthread_t){0}, 0, send_all, 0);; polls = 1) getppid();
 }"""
     run_checked(["gcc", "-x", "c", "-", "-o", tmp_path / "user"], input=source)
     cluster.run(0, [tmp_path / "user"])
