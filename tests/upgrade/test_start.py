@@ -22,6 +22,8 @@ def test_a_cluster_starts_from_the_files_of(tmp_path, release, stored_map_versio
     with LocalCluster(len(NODES)) as cluster:
         for node in NODES:
             cluster.drill("crash", node)
+        # If the crashes were slow, the spare node took a voter's seat, and has a log of the wrong cluster.
+        (cluster.directory / "node3/data/council.log").unlink(missing_ok=True)
         shutil.copyfile(tmp_path / "cluster.key", cluster.directory / "cluster.key")
         for node in VOTERS:
             shutil.copyfile(tmp_path / "council.log", cluster.directory / f"node{node}/data/council.log")
