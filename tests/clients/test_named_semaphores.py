@@ -4,6 +4,7 @@ import os
 import select
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -667,6 +668,28 @@ def test_an_unlink_spares_a_file_that_has_replaced_a_listings_link(cluster, name
     assert answers(cluster, 0, f"unlink:{name}") == ["0"]
     assert not has_link(cluster, 2, name)
     assert answers(cluster, 1, f"open:{name}:-", "value", program=STATIC) == ["0", "7"]
+
+
+def test_a_slow_unlink_leaves_the_link_of_its_names_next_semaphore():
+    prelude = """import ctypes, os, time
+libc, names = ctypes.CDLL(None), [b"/again%d" % each for each in range(20)]
+libc.sem_open.restype = ctypes.c_void_p
+"""
+    remake = """for name in names:
+    if not os.fork(): os._exit(libc.sem_unlink(name))
+    if not os.fork():
+        while not libc.sem_open(name, os.O_CREAT | os.O_EXCL, 0o600, 1): time.sleep(0.02)
+        os._exit(0)
+print(sum(os.wait()[1] != 0 for _ in names * 2), sum(os.path.lexists(b"/dev/shm/sem." + name[1:]) for name in names))"""
+    python = ["env", "KEYSPAN_LOCKS=cluster", "/usr/bin/python3", "-c"]
+    with LocalCluster(nodes=4) as cluster:
+        cluster.run(0, [*python, prelude + "for name in names: libc.sem_open(name, os.O_CREAT, 0o600, 1)"])
+        cluster.run(1, ["ls", "/dev/shm"])
+        cluster.drill("pause", 3)  # the unlink of a listed name waits for every node
+        job = cluster.start(0, [*python, prelude + remake], stdout=subprocess.PIPE)
+        time.sleep(2)
+        cluster.drill("resume", 3)
+        assert job.communicate(timeout=60)[0] == "0 20\n"
 
 
 def test_a_listing_that_races_with_unlinks_leaves_no_link(cluster, name, tmp_path):

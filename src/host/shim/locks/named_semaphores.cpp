@@ -70,6 +70,8 @@ class LocalFile {
 
   bool is_semaphore() const { return type() == S_IFREG; }
 
+  bool is_link() const { return type() == S_IFLNK; }
+
   // False if something is there already.
   bool mark() const { return raw(SYS_symlink, "kept by keyspan", path_) == 0; }
 
@@ -88,7 +90,7 @@ class LocalFile {
   }
 
   void unmark() const {
-    if (type() == S_IFLNK) raw(SYS_unlink, path_);
+    if (is_link()) raw(SYS_unlink, path_);
   }
 
  private:
@@ -258,8 +260,14 @@ sem_t* open_on_cluster(const LocalFile& file, int flags, mode_t mode, unsigned v
 std::optional<long> unlink_on_cluster(const LocalFile& file) {
   if (belongs_to_open_mpi(file) || !may_use_cluster(file)) return std::nullopt;
   if (file.is_semaphore()) return refusal_to_unlink(file.path(), file.name());
-  const long result = SemaphoreSegment(file.name()).remove();
-  if (result == 0 || result == -ENOENT) file.unmark();
+  const SemaphoreSegment segment(file.name());
+  const long result = segment.remove();
+  // The name may have been made again. A maker marks it after that, so the second look finds any whose link
+  // has gone.
+  if ((result == 0 || result == -ENOENT) && file.is_link() && !segment.exists()) {
+    file.unmark();
+    if (segment.exists()) file.mark();
+  }
   return result;
 }
 

@@ -23,6 +23,8 @@ class SemaphoreSegment {
 
   explicit SemaphoreSegment(std::string_view name);
 
+  bool exists() const { return find(size()) >= 0; }
+
   // True also if the cluster cannot be asked.
   bool may_exist() const;
 
