@@ -12,7 +12,7 @@
 
 **Test.** The `elder` cases of `test_no_route_shows_a_sharers_end_before_a_save`, dynamic and static. Both failed without the fix.
 
-**Cost.** Such a `clone` takes about 0.6 ms longer, and 1.2 KB of the child's stack.
+**Cost.** Such a `clone` takes about 0.6 ms longer. It took 1.2 KB of the child's stack too, [which a tester overflowed](early-sibling-overflows-stack.md).
 
 ## A word for every sharer
 That was built first. It passed the same test, and would cover orphans too. But in a program with no System V call at all, a child that had used 16 bytes of its stack then used 1,200, and a `clone` and wait took 834 µs in place of 227.

@@ -433,6 +433,26 @@ def test_no_route_shows_a_sharers_end_before_a_save(world, program, how):
         assert (has_attached, read_line(runner.stdout), is_early) == (True, "ended", False)
 
 
+@pytest.mark.parametrize("flags, first", [("CLONE_CHILD_SETTID", "0"), ("0", "shmat(shmget(0, 1, 0600), 0, 0)")], ids=["early", "attached"])
+def test_a_sharer_gets_its_exit_word_though_its_stack_is_small(cluster, tmp_path, flags, first):
+    source = """#define _GNU_SOURCE
+#include <sched.h>
+#include <sys/mman.h>
+#include <sys/shm.h>
+#include <sys/wait.h>
+int body(void* unused) { return 7; }
+int main(void) {
+  int tid, status;
+  char* guard = mmap(0, 8192, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  mprotect(guard + 4096, 4096, PROT_READ | PROT_WRITE);
+  FIRST;
+  waitpid(clone(body, guard + 4096 + 512, CLONE_VM | FLAGS, 0, 0, 0, &tid), &status, __WALL);
+  return status != 7 << 8;
+}"""
+    run_checked(["gcc", "-x", "c", "-", f"-DFLAGS={flags}", f"-DFIRST={first}", "-o", tmp_path / "user"], input=source)
+    cluster.run(0, [tmp_path / "user"])
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: sharer-ends-early")
 def test_a_first_thread_without_a_robust_list_shows_no_end_during_a_cut(world):
     id, victim = world.set(1), world.victim

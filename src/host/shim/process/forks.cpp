@@ -19,6 +19,7 @@
 #include "shim/runtime/next.h"
 #include "shim/runtime/numbered_path.h"
 #include "shim/runtime/own_memory.h"
+#include "shim/runtime/spare_stack.h"
 #include "shim/signals/signals_blocked.h"
 
 namespace keyspan::shim {
@@ -73,8 +74,14 @@ bool has_nodes_pids() {
   return size > 0 && pid_named({name, static_cast<size_t>(size)}) == raw(SYS_getpid);
 }
 
+// clone is not told the size of its child's stack. No handler runs on the spare one, since it might not
+// return.
 void lodge() {
-  if (!may_have_own_filter() && has_nodes_pids()) get_exit_word();
+  if (may_have_own_filter()) return;
+  const SignalsBlocked blocked;
+  run_on_spare_stack([] {
+    if (has_nodes_pids()) get_exit_word();
+  });
 }
 
 // The child finds `start` in its copy of the parent's stack.

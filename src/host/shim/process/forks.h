@@ -17,7 +17,7 @@ constexpr bool makes_lodger(uint64_t flags) {
 }
 
 // The agent's search of such a child's forebears would miss its memory. So it needs an exit word even if that
-// memory has no segment yet. Other children are spared, since a word takes over 1 KB of their stacks.
+// memory has no segment yet. Other children are spared, since a word takes time and descriptors.
 constexpr bool makes_hidden_lodger(uint64_t flags) {
   return makes_lodger(flags) && (flags & (CLONE_PARENT | CLONE_CHILD_SETTID)) != 0;
 }
