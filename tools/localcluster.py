@@ -155,6 +155,7 @@ class LocalCluster(Machines):
             self._cleanup.callback(shutil.rmtree, parent, ignore_errors=True)
         self._cleanup.callback(self.keyspan, "down", check=False)
         self.keyspan("up", "--nodes", self.nodes, *self._up_options, timeout=120 + self.nodes)
+        await_rest(self, self.nodes)  # A node that joined late gets its shards only after `up` has returned.
 
     def command(self, node: int, program: Sequence[Word]) -> list[str]:
         words = [BIN / "keyspan", "run", "--dir", self.directory, "--node", node, "--", *program]
@@ -175,3 +176,14 @@ class LocalCluster(Machines):
     def status(self) -> Any:
         """The parsed output of `keyspan status --json`."""
         return json.loads(self.keyspan("status", "--json").stdout)
+
+
+def await_rest(cluster: LocalCluster, count: int) -> None:
+    """Waits until that many nodes are up and hold shards, and no shard is moving."""
+
+    def at_rest() -> bool:
+        status = cluster.ask_agent(0, "status")
+        holders = sum(each["state"] == "up" and each["copies"] > 0 for each in status["nodes"])
+        return holders == count and not status["shards"]["repairing"]
+
+    eventually(at_rest, what="the shards to come to rest")

@@ -7,7 +7,7 @@ import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from localcluster import ROOT, stop
+from localcluster import ROOT, await_rest, stop
 from support import *
 
 COUNCIL = ["127.1.0.100", "127.1.0.101", "127.1.0.102"]
@@ -24,14 +24,6 @@ def member(cluster, ip):
 
 def agent_pid(cluster, node):
     return cluster.ask_agent(node, "status")["agent_pid"]
-
-
-def await_rest(cluster, count):
-    def at_rest():
-        status = cluster.ask_agent(0, "status")
-        return sum(each["state"] == "up" and each["copies"] > 0 for each in status["nodes"]) == count and not status["shards"]["repairing"]
-
-    eventually(at_rest)
 
 
 def start_drain(cluster, *arguments):
