@@ -36,7 +36,7 @@ The same mistake had more forms, and each now ends the proof:
 - A handler can loop for ever.
 - The handler of SIGSEGV did not have to be understood. And a return from a crash's handler need not lead back into the loop, so that one may tell nothing at all.
 
-A handler that only waits, in a call or in a loop with a way out, still leaves its thread bound to write, as a stop does. A path to `__stack_chk_fail` is ignored.
+A handler that only waits was at first taken for safe, [wrongly](blocked-handler-risks-pages.md). A path to `__stack_chk_fail` is ignored.
 
 **Tests.** `memory.ended_loops` crashes a node, and its `tell` case failed before. `proofs.claims` has `ended.c`, 16 handlers that must get no proof and all had one, and six that must keep theirs.
 `handled.c` required a proof beside a handler that prints, removes a segment and calls `exit`. That was the bug itself, so it has safe handlers now.

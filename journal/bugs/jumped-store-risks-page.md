@@ -6,9 +6,20 @@ This is open, as `jumped-store-risks-page`. It was found by reading, and was the
 
 **Cause.** No proof is involved. The request has left before the signal comes, and the shard records the right as it grants it. The kernel takes the thread out of its fault without telling the agent, which learns of that only at the thread's next call.
 
-| Idea, not built | What stands against it |
+| Idea | What stands against it |
 |---|---|
 | When the grant comes, give it back at once if the thread has gone | It shortens the risk to a round trip, and does not end it. A handler that does return would [starve its store](ticks-starve-write.md) again. |
 | Hold the handler until the request is settled | It is exact. It needs the guard before every handler to wait for the agent, and the tracer for static programs, which is the large fix that was not kept and more. |
+
+**An attempt that was not kept.** The first idea was built, in about 15 lines. As a grant came, the pager read the thread's `wchan`, and the cache withdrew the right if the thread had left its fault. `memory.ticks` still passed. The test below passed too, which misleads:
+
+| Time from the jump to the line, with 20 ms of delay | Runs that lost the page |
+|---|---|
+| 150 ms, as in the test | 0 of 2 |
+| 70 ms | 0 of 2 |
+| 40 ms | 2 of 2 |
+| none | 2 of 2 |
+
+So a program that tells at once loses the page as before, and every store that waits would pay for a look in `/proc`. The second idea was not built.
 
 **Test.** The expected failure in `tests/memory/test_ended_loops.py`.

@@ -91,7 +91,6 @@ int main(int argc, char** argv) {
 }"""
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="known issue: blocked-handler-risks-pages")
 def test_a_crash_spares_the_pages_of_a_loop_whose_handler_blocks(waiting, program, tmp_path):
     run_checked(["gcc", "-O2", "-x", "c", "-", "-o", tmp_path / "waiter"], input=WAITER)
     with Weather(waiting, "--delay-ms", 15), waiting.start(4, [tmp_path / "waiter"], stdout=subprocess.PIPE) as waiter:

@@ -61,12 +61,16 @@ def test_a_loop_whose_process_a_handler_ends_writes_what_is_claimed(tmp_path):
 
 HANDLED = r"""#include <err.h>
 #include <signal.h>
+#include <stdio.h>
 #include <stdlib.h>
+#include <sys/msg.h>
+#include <sys/sem.h>
 #include <sys/shm.h>
 #include <sys/wait.h>
+#include <time.h>
 #include <unistd.h>
 volatile int flag, *shared;
-__attribute__((noinline)) void tell(void) { write(1, "", 1); }
+__attribute__((noinline)) void tell(void) { *shared = 1; }
 void handle(int number) { %s; }
 int main(void) {
   char (*pages)[4096] = shmat(shmget(0, 100 * 4096, 0600), 0, 0);
@@ -74,11 +78,14 @@ int main(void) {
   for (int i = 0; i < 100; ++i) pages[i][0] = 1;
 }"""
 SAFE_HANDLERS = [("_exit(1)", "SIGTERM"), ("abort()", "SIGTERM"), ("_exit(1)", "SIGFPE"), ("tell()", "SIGTERM"),
-                 ("if (flag) _exit(1); tell()", "SIGTERM"), ("int status; while (waitpid(-1, &status, WNOHANG) > 0)", "SIGCHLD")]
+                 ("if (flag) _exit(1); tell()", "SIGTERM"), ("flag = 1; alarm(1)", "SIGALRM")]
 LEAVING_HANDLERS = [(body, "SIGTERM") for body in (
     "exit(1)", "tell(); _exit(1)", "*shared = 1; _exit(1)", "flag = 1; abort()", "tell(); for (;;)", "if (flag) for (;;) tell()",
     "tell(); pause()", "tell(); signal(number, SIG_DFL); raise(number)", "kill(0, SIGKILL)", 'execl("/bin/echo", "echo", NULL)',
     "tell(); syscall(231, 0)", 'tell(); asm volatile("syscall" :: "a"(231))', 'errx(1, "ended")',
+    "tell(); wait(0)", 'write(1, "", 1)', 'puts("")', "putchar(0)", "semop(0, 0, 1)", "msgrcv(0, 0, 0, 0, 0)", "tell(); while (!flag)",
+    "while (!flag) tell()", "flag = 1; *shared = 1", "flag = 1; flag = number / flag", "tell(); *(volatile int*)8 = 1",
+    "flag = 1; time((void*)shared)",
 )] + [("tell()", "SIGFPE"), ('write(1, "", 1)', "SIGABRT"), ("((void (*)(void))shared)()", "SIGBUS")]
 
 

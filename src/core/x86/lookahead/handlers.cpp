@@ -29,6 +29,12 @@ bool stores_off_stack(const Op& op, bool framed) {
          (op.stores && op.base != kRsp && (op.base != kRbp || !framed));
 }
 
+bool may_crash(const Op& op, bool framed) {
+  const bool uses_pointer = !is_static(op) && op.base != kRsp && (op.base != kRbp || !framed);
+  return op.what == Do::Div || op.what == Do::DivSigned || op.what == Do::RepStore ||
+         op.what == Do::RepMove || (uses_pointer && (op.loads || op.stores || op.what == Do::Atomic));
+}
+
 bool reads_rdx(const Op& op) {
   return op.base == kRdx || (op.what != Do::Zero && names(op.right, kRdx)) ||
          ((op.what == Do::Add || op.what == Do::Sub) && names(op.left, kRdx));
@@ -55,7 +61,6 @@ class Survey {
     uint64_t rip = 0;
     bool framed = false;                                  // rbp is known to point into the stack
     bool has_context = true;                              // rdx still points to the saved registers
-    bool has_called = false;                              // System V, which may store through any pointer
     bool has_told = false;                                // may have shown anybody that it runs
     std::optional<uint64_t> rsi;                          // if it is a constant
     std::pair<uint8_t, uint64_t> latest{kNoRegister, 0};  // another register that has just got one
@@ -73,7 +78,8 @@ class Survey {
 
   void visit(Op& op, Way way) {
     if (!view_.is_current(op) || op.what == Do::Refuse) return void(effects_.are_obscure = true);
-    effects_.leave |= changes_stacks(op) || op.what == Do::SystemCall;
+    effects_.leave |=
+        changes_stacks(op) || op.what == Do::SystemCall || (way.has_told && may_crash(op, way.framed));
     way.has_told |= stores_off_stack(op, way.framed);
     uses_context_ |= way.has_context && reads_rdx(op);
     note_stores(op, way.framed);
@@ -87,7 +93,6 @@ class Survey {
     if (op.what == Do::Call && goes_on) way.has_context = false, way.has_told = true, way.rsi.reset();
     if (goes_on) go_on(op, way);
     if (op.what == Do::Return) sources_.emplace(kOut, op.rip);
-    effects_.change_anything |= way.has_called && op.what == Do::Return;
     effects_.tell |= way.has_told;
   }
 
@@ -128,6 +133,7 @@ class Survey {
     const uint64_t address = op.displacement + (op.fs ? fs_base_ : 0);
     const bool is_to_global = op.stores && is_static(op);
     if (is_to_global) stored_.push_back({address, address + op.bytes});
+    effects_.leave |= is_to_global && !view_.region(address).writable;
     effects_.change_anything |= op.what == Do::Atomic || (stores_off_stack(op, framed) && !is_to_global) ||
                                 (op.what == Do::Lea && is_static(op) && view_.region(address).writable);
   }
@@ -138,6 +144,8 @@ class Survey {
     if (stub->what == Do::Nothing) stub = view_.op_at(stub->rip + stub->length);
     if (stub != &op && (stub->what != Do::Jump || stub->to.type == Arg::Immediate)) {
       way.rip = op.immediate;
+      // Any loop has a jump back, and may be a wait.
+      effects_.leave |= way.has_told && op.what != Do::Call && way.rip <= op.rip;
       op.what == Do::Call ? pending_.push_back(way) : go_on(op, way);
       return true;
     }
@@ -147,10 +155,10 @@ class Survey {
       pending_.push_back({way.rsi.value_or(0)});
     effects_.are_obscure |= stub->import == Import::None || stub->import == Import::SetsAction ||
                             (stub->import == Import::SetsHandler && !way.rsi);
-    way.has_called |= stub->import == Import::Ipc;
-    effects_.change_anything |= way.has_called && op.what != Do::Call && stub->import < Import::Ends;
-    effects_.change_anything |= stub->import < Import::Ipc;
-    effects_.leave |= stub->import == Import::Leaves || (stub->import == Import::Ends && way.has_told);
+    effects_.change_anything |= stub->import < Import::Harmless;
+    const bool may_end =
+        stub->import == Import::Ends || stub->import < Import::Harmless;  // as by a bad pointer
+    effects_.leave |= stub->import == Import::Leaves || (may_end && way.has_told);
     effects_.tell |= stub->import != Import::Ends;
     if (op.what != Do::Call || stub->import >= Import::Ends) sources_.emplace(kOut, op.rip);
     return stub->import < Import::Ends;

@@ -6,11 +6,12 @@
 
 namespace keyspan::x86::ahead {
 
-// Unless they leave or are obscure, each handler goes back to that code, or ends the process before anybody
-// can know that it ran.
+// Unless they leave or are obscure, each handler goes back to that code without waiting for those whom it has
+// told, or ends the process before anybody can know that it ran.
 struct HandlerEffects {
-  bool leave =
-      false;  // by longjmp, an exception, new saved registers, an endless loop, or an end after telling
+  // By longjmp, an exception, new saved registers, a call that can wait or an endless loop. Or by any loop,
+  // crash or end after telling.
+  bool leave = false;
   bool tell = false;             // anybody that they run, by a call or by a store outside their stack
   bool are_obscure = false;      // some of their code could not be followed
   bool change_anything = false;  // and not only the globals that are listed

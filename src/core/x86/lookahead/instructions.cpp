@@ -69,7 +69,7 @@ Runner::Flow Runner::jump(State& state, Op& op, const Value& indirect) {
   if (op.to.type == Arg::Memory && op.base == kNoRegister && op.index == kNoRegister) {
     if (const Value target = load(state, op, address_of(state, op), 8, true); target.constant()) {
       name_import(view_, op, target.now);
-      if (op.import >= Import::Ipc) return stop(Stop::SystemCall);
+      if (op.import >= Import::Harmless) return stop(Stop::SystemCall);
       if (op.import > Import::Returns) return run_import(state, op);
     }
   }

@@ -11,8 +11,11 @@ Import import_named(std::string_view library, std::string_view name) {
   const auto among = [](std::string_view word, std::string_view list) {
     return list.find(" " + std::string(word) + " ") != std::string_view::npos;
   };
-  if (among(name, " semop semtimedop semctl semget msgsnd msgrcv msgctl msgget shmat shmdt shmctl shmget "))
-    return Import::Ipc;
+  // These can wait for ever, as for a child, a pipe's reader or a file server.
+  if (among(name,
+            " semop semtimedop semctl semget msgsnd msgrcv msgctl msgget shmat shmdt shmctl shmget "
+            "write printf fprintf __printf_chk __fprintf_chk puts fputs fwrite fflush perror unlink close "))
+    return Import::Leaves;
   if (among(name, " _exit _Exit abort ")) return Import::Ends;
   if (name == "__stack_chk_fail") return Import::Unreached;
   if (among(name,
@@ -20,13 +23,10 @@ Import import_named(std::string_view library, std::string_view name) {
             "__cxa_throw exit _gfortran_stop_string _gfortran_stop_numeric kill raise "
             "syscall "))
     return Import::Leaves;
+  if (among(name, " alarm getpid ")) return Import::Harmless;
   if (among(name,
-            " write printf fprintf __printf_chk __fprintf_chk puts fputs fwrite fflush perror alarm getpid "
-            "unlink close "))
-    return Import::Harmless;
-  if (among(name,
-            " __errno_location time gettimeofday clock_gettime getrusage setitimer ualarm wait waitpid wait3 "
-            "wait4 sem_post strlen sprintf snprintf __sprintf_chk __snprintf_chk putchar putc fputc "))
+            " __errno_location time gettimeofday clock_gettime getrusage setitimer ualarm sem_post "
+            "strlen sprintf snprintf __sprintf_chk __snprintf_chk "))
     return Import::Returns;
   if (among(name, " signal __sysv_signal sysv_signal bsd_signal ssignal sigset ")) return Import::SetsHandler;
   if (among(name, " sigaction __sigaction sigvec ")) return Import::SetsAction;

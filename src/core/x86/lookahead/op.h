@@ -25,13 +25,12 @@ enum class Do : uint8_t {
 // What a function of glibc is known to do.
 enum class Import : uint8_t {
   None,
-  Returns,
+  Returns,  // and waits for nobody
   Pure,
   SinCos,
   SinCosFloat,
   Copy,
   Fill,
-  Ipc,
   Harmless,
   SetsHandler,  // to its second argument
   SetsAction,
