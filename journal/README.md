@@ -919,11 +919,14 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A node that heard only TCP lost a large message](bugs/blocked-udp-loses-messages.md)
 - [Another node's crash lost a healthy receiver's message](bugs/neighbours-crash-loses-message.md)
 - [A sibling that shared memory ended before its pages were saved](bugs/sharer-ends-early.md)
-- [A handler that blocks leaves a loop's pages at risk](bugs/blocked-handler-risks-pages.md)
+- [A handler that blocks left a loop's pages at risk](bugs/blocked-handler-risks-pages.md)
 - [Receives into segments lost messages on a node with no TCP](bugs/blocked-tcp-loses-inbox-message.md)
 - [A receiver that waits for its page holds up its queue](bugs/lost-inbox-stalls-queue.md)
 - [A large read into a partly bad buffer skipped input](bugs/spread-faulting-read-skips.md)
 - [An append after a mapping exceeded a small file's size limit](bugs/spread-mapping-breaks-append.md)
+- [A `dup2` in one thread made another's write fail](bugs/spread-dup2-fails-write.md)
+- [A killed reader made others read the same input twice](bugs/spread-killed-reader-rewinds.md)
+- [Repeated SIGCONTs starved a spread worker's writes](bugs/spread-sigcont-starves-writes.md)
 - [A slow `sem_unlink` removed the link of the name's next semaphore](bugs/unlink-removes-successors-link.md)
 - [A shutdown beside a suspected node left an agent running](bugs/shutdown-can-leave-agent.md)
 - [The test of `getppid` and signals raced its own thread](bugs/getppid-test-raced-its-own-thread.md)

@@ -1,9 +1,15 @@
 # A spread worker's write to the other end of its input went nowhere
 
-**Found by** a model tester, with `echo token > /dev/fd/N` for a pipe that the worker had only for reading. This bug is open, and no fix was built.
+**Found by** a model tester, with `echo token > /dev/fd/N` for a pipe that the worker had only for reading.
 
 **Cause.** The `open` gives the local pipe that only shows readiness. The stand-in has just one end of the real one.
 
-**Untried.** Holding each `open` of `/proc/self/fd`, and adding a stream for the new end. The tracer's table of streams cannot change once it has started.
+**Fix.** It ends the silent loss, and does not make the write work. Writes are now held for inputs too, and one to the other end gives EOPNOTSUPP. So do `vmsplice`, `splice`, `tee` and `sendfile`, in either direction. That difference is part of `spread-file-lacks-calls`.
 
-**Test.** `test_an_input_pipe_that_is_opened_for_writing_takes_bytes` in `spread.differences` is expected to fail.
+**Test.** Without the fix, `test_a_write_to_the_other_end_of_an_input_is_refused` in `spread.pipes` saw every call succeed on an empty pipe, and hung on a readable one. The tester's script still differs from the bare kernel, now by an error.
+
+**Cost.** A worker whose only forwarded files are inputs and fast outputs now has its writes held too. The manual gives about 20 µs for a held call; this case was not timed.
+
+**Rejected.** The stand-in could open the real end for each write. But a reader could see the end of the file between the worker's `open` and its write, which is a silent loss again. A read-only mode on the local pipe would not bind root.
+
+**What is left.** `spread-output-cannot-be-read` is the mirror image: a `read` of an output that was opened for reading goes to the local pipe. It waits, or by the code gets the mark's zeros if the pipe is full. Refusing it means holding every `read` of nearly every worker, and that was not built.

@@ -10,7 +10,10 @@
 
 **Cost.** One more system call in the stand-in for each read or write, and a round trip after a stop.
 
-**What is left.** This bug stays open in two forms.
+**A second fix.** After SIGTERM and SIGCONT, a traced thread is still inside its call and does not count as dying. The runner now ends a call that was turned back if its thread has a fatal signal pending. The SIGTERM cases of the test failed without that. It costs one look in `/proc` for each such call.
 
-- After SIGTERM and SIGCONT, the thread is still inside its call and does not count as dying, so the call is made. Those cases of the test are expected to fail.
+**What is left.** This bug stays open in three forms.
+
+- A signal with a handler lets the call be made first. The SIGUSR1 cases of the test are expected to fail. A call on a pipe could be restarted, but a FUSE request cannot.
+- The second fix covers only a process's first thread. Another could get back to its program with a false EINTR before the end.
 - The stop can fall between the stand-in's look and its call. No process can shut SIGSTOP out, so only the agent could close that, by making the calls itself.

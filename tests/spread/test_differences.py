@@ -96,11 +96,19 @@ def test_a_kill_through_a_pidfd_spares_a_workers_children(cluster, folder):
     """)
 
 
-@known("spread-pipe-other-end-loses-data")
+@known("spread-output-cannot-be-read")
+def test_an_output_pipe_that_is_opened_for_reading_gives_bytes(cluster, folder):
+    agree(cluster, folder, """
+        out, into = os.pipe(); os.write(into, b"token")
+        wait(start("say(libc.read(os.open('/dev/stdin', os.O_NONBLOCK), ctypes.create_string_buffer(9), 9))", lambda: os.dup2(into, 0)))
+    """)
+
+
+@known("spread-file-lacks-calls")
 def test_an_input_pipe_that_is_opened_for_writing_takes_bytes(cluster, folder):
     agree(cluster, folder, """
         out, into = os.pipe()
-        wait(start("os.write(os.open('/dev/stdin', os.O_WRONLY), b'token')", lambda: os.dup2(out, 0)))
+        wait(start("libc.write(os.open('/dev/stdin', os.O_WRONLY), b'token', 5)", lambda: os.dup2(out, 0)))
         os.close(into); say(read_all(out))
     """)
 
@@ -135,14 +143,17 @@ def test_a_write_to_a_pipe_that_is_not_empty_is_an_edge(cluster, folder):
     """)
 
 
-@known("spread-mapping-breaks-append")
-def test_an_append_after_a_mapping_stays_within_its_limit(cluster, folder):
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="known issue: spread-mapping-breaks-append")
+def test_an_append_during_a_mapping_stays_within_its_limit(cluster, folder):
     agree(cluster, folder, """
-        log = os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+        log = os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND)
         wait(start('''
         import resource
         resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 20, 1 << 20))
         reading, appending = os.open("/dev/stderr", 0), os.open("/dev/stderr", os.O_WRONLY | os.O_APPEND)
-        os.write(2, b"a"); libc.mmap(None, 1, 1, 2, reading, 0); say(libc.write(appending, b"b", 1))
+        if not (child := os.fork()):
+            for _ in range(300): os.write(2, b"a"); libc.mmap(None, 1, 1, 2, reading, 0)
+            os._exit(0)
+        say({libc.write(appending, b"b", 1) for _ in range(300)}, wait(child))
         ''', lambda: os.dup2(log, 2)))
     """)

@@ -276,16 +276,68 @@ def test_a_dead_reader_takes_no_later_input(delayed, folder):
     """)
 
 
-@pytest.mark.parametrize("signals", ["[SIGKILL]", pytest.param("[SIGTERM, SIGCONT]", marks=pytest.mark.xfail(
+@pytest.mark.parametrize("signals", ["[SIGKILL]", "[SIGTERM, SIGCONT]", pytest.param("[SIGUSR1, SIGCONT]", marks=pytest.mark.xfail(
     strict=False, raises=AssertionError, reason="known issue: spread-stopped-worker-takes-input"))])
 @pytest.mark.parametrize("call", ["os.read(0, 9)", "os.write(2, b'late')"])
 def test_a_worker_that_is_stopped_and_then_ended_moves_no_more_bytes(cluster, folder, call, signals):
     agree(cluster, folder, f"""
         for _ in range(5):
             log, (out, into) = os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC), os.pipe()
-            pid = start_ready("ready(); all(iter(lambda: libc.access(b'go', 0), 0)); {call}", lambda: (os.dup2(out, 0), os.dup2(log, 2)))
+            pid = start_ready("libc.signal(SIGUSR1, libc._exit); ready(); all(iter(lambda: libc.access(b'go', 0), 0)); {call}",
+                              lambda: (os.dup2(out, 0), os.dup2(log, 2)))
             pidfd_send_signal(os.pidfd_open(pid), SIGSTOP); wait(pid, os.WUNTRACED)
             os.write(into, b"task"); os.close(into); os.mkdir("go"); time.sleep(0.2)
             for each in {signals}: os.kill(pid, each)
             say(wait(pid), read_all(out), open("log").read()); os.rmdir("go")
+    """)
+
+
+@pytest.mark.parametrize("other", ["os.open('second', os.O_WRONLY | os.O_APPEND)", "0"], ids=["own", "forwarded"])
+def test_writes_outlast_a_dup2_that_closes_their_file(delayed, folder, other):
+    agree(delayed, folder, f"""
+        for _ in range(4):
+            logs = [os.open(name, os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND) for name in ("first", "second")]
+            wait(start('''
+        from threading import Thread
+        results, other = [], {other}
+        threads = [Thread(target=lambda: [results.append(libc.write(2, b".", 1)) for _ in range(10)]) for _ in range(8)]
+        for thread in threads: thread.start()
+        while len(results) < 10: time.sleep(.001)
+        os.dup2(other, 2)
+        for thread in threads: thread.join()
+        say(set(results))
+        ''', lambda: (os.dup2(logs[0], 2), os.dup2(logs[1], 0))))
+            say(os.path.getsize("first") + os.path.getsize("second"))
+    """)
+
+
+def test_a_killed_readers_large_read_is_not_taken_back(delayed, folder):
+    agree(delayed, folder, """
+        with open("data", "wb") as file: file.truncate(64 << 20)
+        wait(start('''
+        child = os.fork() or (os.read(0, 32 << 20), pause())
+        while os.lseek(0, 0, os.SEEK_CUR) == 0: time.sleep(.001)
+        os.kill(child, SIGKILL); say(wait(child), os.pread(0, 1, 0), os.lseek(0, 0, os.SEEK_CUR))
+        ''', lambda: os.dup2(os.open("data", os.O_RDONLY), 0)))
+    """, "--loose-files")
+
+
+def test_repeated_sigconts_starve_no_write(delayed, folder):
+    """Each is sent as soon as the last has arrived, so the writes get their turns however slow the machine is."""
+    agree(delayed, folder, """
+        log, taken = (os.open(name, os.O_WRONLY | os.O_CREAT | os.O_TRUNC) for name in ("log", "taken"))
+        pid = start_ready('''
+        from threading import Event, Thread
+        def count(taken):
+            while True: sigwait([SIGCONT]); os.write(taken, b"."); begun.set()
+        begun = Event(); pthread_sigmask(SIG_BLOCK, [SIGCONT])
+        Thread(target=count, args=[os.open("taken", os.O_WRONLY)]).start(); ready(); begun.wait()
+        for _ in range(20): os.write(2, b".")
+        pause()
+        ''', lambda: os.dup2(log, 2))
+        handle, sent = os.pidfd_open(pid), 0
+        while os.path.getsize("log") < 20 and sent < 1000:
+            if os.path.getsize("taken") < sent: time.sleep(.0001)
+            else: pidfd_send_signal(handle, SIGCONT); sent += 1
+        say(os.path.getsize("log")); os.kill(pid, SIGKILL); wait(pid)
     """)

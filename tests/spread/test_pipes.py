@@ -1,7 +1,9 @@
 """Each call on a forwarded pipe or terminal is made on the real one, and gives its result. The kernel is the judge."""
 
+import errno
+
 import pytest
-from jobs import agree, build_32_bit
+from jobs import agree, build_32_bit, master, places
 from localcluster import BIN
 
 
@@ -340,3 +342,26 @@ def test_a_closed_pipe_stays_readable_until_it_is_empty(cluster, folder):
         out, into = os.pipe(); os.write(into, b"0123456789"); os.close(into)
         say(wait(start("os.execv('narrow', ['narrow'])", lambda: os.dup2(out, 0))))
     """)
+
+
+@pytest.mark.parametrize("options", [[], ["--fast-pipes"]], ids=["exact", "fast"])
+@pytest.mark.parametrize("waiting", [b"", b"task"], ids=["empty", "readable"])
+def test_a_write_to_the_other_end_of_an_input_is_refused(cluster, folder, waiting, options):
+    """Linux would take these bytes, but the stand-in has no such end."""
+    done = cluster.job(master(f"""
+        out, into = os.pipe(); os.write(into, {waiting})
+        wait(start('''
+        def error(result): return result < 0 and ctypes.get_errno()
+        own, filled = os.pipe(); os.write(filled, b"kept")
+        part = (ctypes.c_size_t * 2)(ctypes.addressof(text := ctypes.create_string_buffer(5)), 5)
+        for mode in os.O_WRONLY, os.O_RDWR:
+            end = os.open("/dev/stdin", mode | os.O_NONBLOCK)
+            say(error(libc.write(end, text, 5)), error(libc.writev(end, part, 1)), error(libc.vmsplice(end, part, 1, 2)),
+                error(libc.splice(own, None, end, None, 4, 2)), error(libc.sendfile(end, os.open("worker", 0), None, 4)))
+        say(error(libc.write(0, text, 5)), os.read(own, 9))
+        ''', lambda: os.dup2(out, 0)))
+        os.close(into); say(read_all(out))
+    """), *options)
+    assert places(folder) == ["away"]
+    refusals = " ".join([str(errno.EOPNOTSUPP)] * 5)
+    assert done.stdout.splitlines() == [refusals, refusals, f"{errno.EBADF} b'kept'", str(waiting)]

@@ -23,8 +23,7 @@ using programs::SystemCall;
 constexpr uint8_t kExactPipe = Guest::kInput | Guest::kOutput;
 constexpr uint8_t kPipe = kExactPipe | Guest::kFastOutput;
 constexpr uint8_t kSource = Guest::kRegular | Guest::kInput;
-constexpr uint8_t kSink = Guest::kRegular | Guest::kOutput;
-constexpr uint8_t kExact = kSource | kSink;
+constexpr uint8_t kExact = kSource | Guest::kOutput;
 
 enum class Family : uint8_t { Other, Poll, Splice, Process };
 
@@ -38,9 +37,10 @@ constexpr Hold kHolds[] = {
     {{SYS_read}, Guest::kInput | Guest::kReadable},
     {{SYS_readv}, Guest::kInput | Guest::kReadable},
     {{SYS_preadv2}, kSource},
-    {{SYS_write}, kSink},
-    {{SYS_writev}, kSink},
-    {{SYS_pwritev2}, kSink},
+    // An input can be opened again for writing; see LocalPipes::error_for_other_end.
+    {{SYS_write}, kExact},
+    {{SYS_writev}, kExact},
+    {{SYS_pwritev2}, kExact},
     {{SYS_lseek}, Guest::kRegular},
     {{SYS_pread64}, Guest::kRegular},
     {{SYS_preadv}, Guest::kRegular},

@@ -1,7 +1,10 @@
 #include "cli/spread/copier.h"
 
+#include <fcntl.h>
 #include <sys/eventfd.h>
+#include <sys/stat.h>
 
+#include <future>
 #include <thread>
 
 namespace keyspan::spread {
@@ -30,6 +33,27 @@ void Copier::fetch(const HeldCall& call, int64_t skipped, int64_t most, Done don
 void Copier::store(const HeldCall& call, int64_t skipped, std::string bytes, Done done) {
   add({[=](const std::string& kept) { return call.copy_to_caller(skipped, kept); }, std::move(done),
        std::move(bytes)});
+}
+
+// No signal ends a wait for a FUSE request that has been read, but the device's closing does. So the thread
+// that waits keeps no file, or a killed runner would never end.
+void Copier::refresh(std::string path, Done done) {
+  const auto work = [](const std::string& file) -> int64_t {
+    try {
+      return std::async(std::launch::async,
+                        [&]() -> int64_t {
+                          struct statx status{};
+                          const bool is_done =
+                              close_range(0, ~0U, CLOSE_RANGE_UNSHARE) == 0 &&
+                              statx(AT_FDCWD, file.c_str(), AT_STATX_FORCE_SYNC, STATX_SIZE, &status) == 0;
+                          return is_done ? 0 : -errno;
+                        })
+          .get();
+    } catch (const std::system_error& error) {
+      return -error.code().value();
+    }
+  };
+  add({work, std::move(done), std::move(path)});
 }
 
 void Copier::add(Job job) {

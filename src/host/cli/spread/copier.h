@@ -26,6 +26,9 @@ class Copier {
   void fetch(const HeldCall& call, int64_t skipped, int64_t most, Done done);
   void store(const HeldCall& call, int64_t skipped, std::string bytes, Done done);
 
+  // Has the kernel ask for a forwarded file's attributes, which the runner must serve meanwhile too.
+  void refresh(std::string path, Done done);
+
   // Call finish() when it is readable.
   int finished() const { return shared_->finished.get(); }
   void finish();

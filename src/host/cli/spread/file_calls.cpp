@@ -6,6 +6,14 @@
 #include <csignal>
 
 namespace keyspan::spread {
+namespace {
+
+// In this order, since the signal is pending until the thread has left its call.
+bool is_killed(const HeldCall& call) {
+  return (ThreadState(call.thread()).pending() & shim::signal_bit(SIGKILL)) != 0 || !call.is_alive();
+}
+
+}  // namespace
 
 void signal_if_too_large(pid_t thread, int64_t result) {
   if (result == -EFBIG && size_limit_of(thread) != RLIM_INFINITY) syscall(SYS_tkill, thread, SIGXFSZ);
@@ -14,6 +22,11 @@ void signal_if_too_large(pid_t thread, int64_t result) {
 void FileCalls::serve(Transfer transfer) {
   transfers_.push_back(std::move(transfer));
   if (transfers_.size() == 1) carry_on();
+}
+
+void FileCalls::close_when_idle(int descriptor, std::function<void()> close) {
+  if (std::ranges::count(transfers_, descriptor, &Transfer::descriptor) == 0) return close();
+  closes_[descriptor] = std::move(close);
 }
 
 void FileCalls::carry_on() {
@@ -85,15 +98,18 @@ void FileCalls::write(FileCall made, int64_t size) {
 }
 
 void FileCalls::end(int64_t result) {
-  // What did not fit the caller's memory is left for the next read.
-  if (Transfer& first = transfers_.front(); first.kept > first.done) {
+  // What did not fit the caller's memory is left for the next read. A killed caller's read stands, since
+  // a seek would go back over what others have read meanwhile.
+  if (Transfer& first = transfers_.front(); first.kept > first.done && !is_killed(first.call)) {
     const int64_t back = first.done - std::exchange(first.kept, std::nullopt).value_or(0);
     return void(origin_.ask(
         0, {.verb = FileCall::Verb::Seek, .descriptor = first.descriptor, .offset = back, .flags = SEEK_CUR},
         [=, this](const FileAnswer&) { end(result); }));
   }
   const HeldCall call = std::move(transfers_.front().call);
+  const int descriptor = transfers_.front().descriptor;
   transfers_.pop_front();
+  if (const auto close = closes_.extract(descriptor)) close_when_idle(descriptor, std::move(close.mapped()));
   if (!transfers_.empty()) carry_on();
   if (call.is_alive()) signal_if_too_large(call.thread(), result);
   call.answer(result);  // which may start another

@@ -28,6 +28,9 @@ class FileCalls {
 
   void serve(Transfer transfer);
 
+  // Runs `close` once no transfer has that descriptor. A held call does not keep the kernel's file open.
+  void close_when_idle(int descriptor, std::function<void()> close);
+
  private:
   void carry_on();
   void read_whole();
@@ -37,7 +40,8 @@ class FileCalls {
 
   OriginCalls& origin_;
   Copier& copier_;
-  std::deque<Transfer> transfers_;  // only the first is under way, so that pieces do not pile up
+  std::deque<Transfer> transfers_;               // only the first is under way, so that pieces do not pile up
+  std::map<int, std::function<void()>> closes_;  // that wait, by descriptor
 };
 
 }  // namespace keyspan::spread

@@ -100,13 +100,15 @@ bool HeldCalls::serve_flags(const HeldCall& call, const OpenFile& file) {
 }
 
 void HeldCalls::serve_on(const HeldCall& call, uint32_t stream) {
-  const OpenFile& file = launch_.files.at(stream);
-  file.is_regular() ? serve_regular(call, file.descriptors.at(0)) : pipes_.serve(call, stream);
+  launch_.files.at(stream).is_regular() ? serve_regular(call, stream) : pipes_.serve(call, stream);
 }
 
-void HeldCalls::serve_regular(const HeldCall& call, int descriptor) {
+void HeldCalls::serve_regular(const HeldCall& call, uint32_t stream) {
+  const int descriptor = launch_.files[stream].descriptors.at(0);
   const int flags = os::flags_of(call.thread(), static_cast<int>(call.arguments[0]));
-  if ((flags & RemoteFiles::kInheritedMark) == 0) return call.answer();
+  RemoteFiles& remote = remote_files_.value();
+  if ((flags & RemoteFiles::kInheritedMark) == 0 || remote.is_closed(stream))
+    return remote.let_go(call, stream, flags);
   if (call.number == SYS_lseek) {
     return void(origin_.ask(call.thread(),
                             {.verb = FileCall::Verb::Seek,

@@ -43,6 +43,11 @@ bool LocalPipes::may_wait(const OpenFile& file, int flags, const FileAnswer& lat
   return shares_flags(file, flags) ? !latest.is_nonblocking : (flags & O_NONBLOCK) == 0;
 }
 
+long LocalPipes::error_for_other_end(const OpenFile& file, int flags) {
+  const bool has_it = (flags & O_PATH) == 0 && (flags & O_ACCMODE) != (file.is_input() ? O_RDONLY : O_WRONLY);
+  return has_it ? -EOPNOTSUPP : -EBADF;
+}
+
 void LocalPipes::show(Pipe& pipe, uint32_t events) {
   pipe.events = events;
   std::array<char, PIPE_BUF> mark{};

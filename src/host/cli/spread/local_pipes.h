@@ -29,6 +29,10 @@ class LocalPipes {
   static bool shares_flags(const OpenFile& file, int flags);
   static bool may_wait(const OpenFile& file, int flags, const FileAnswer& latest);
 
+  // For a read of an output or a write to an input, by those flags. The worker can open the other end, as
+  // /dev/fd/N, but gets the local pipe's, which leads nowhere.
+  static long error_for_other_end(const OpenFile& file, int flags);
+
   void on_flow(const Flow& flow);
 
   // False while a call on the real file is known to find nothing to do. The stand-in says when that ends.

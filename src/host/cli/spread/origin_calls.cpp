@@ -36,9 +36,14 @@ void OriginCalls::send_what_fits() {
   }
 }
 
+// A call that is turned back has moved nothing, and follows the signals that came during the stop. The agent
+// drops a dying thread's call, but a traced thread dies only once it has left its call.
 void OriginCalls::on_answer(const FileAnswer& answer) {
-  if (answer.result == kAskAgain && open_.contains(answer.number) && unanswered_.contains(answer.number))
+  if (answer.result == kAskAgain && open_.contains(answer.number) && unanswered_.contains(answer.number)) {
+    if (ThreadState(open_.at(answer.number).thread).awaits_fatal_signal())
+      return on_answer({answer.number, -EINTR});
     return channel_.send(unanswered_.at(answer.number).call);
+  }
   if (const auto sent = unanswered_.extract(answer.number)) bulk_in_flight_ -= sent.mapped().bulk;
   send_what_fits();
   end(answer);

@@ -22,9 +22,6 @@ constexpr std::chrono::milliseconds kLookInterval{8};
 
 constexpr int64_t kUsualPipeSize = 64 << 10;
 
-constexpr shim::SignalSet kIgnoredByDefault =
-    signal_bit(SIGCHLD) | signal_bit(SIGCONT) | signal_bit(SIGURG) | signal_bit(SIGWINCH);
-
 bool may_wait(const HeldCall& call, const OpenFile& file, const FileAnswer& latest) {
   return !call.has_flag(RWF_NOWAIT) &&
          (call.number == SYS_vmsplice ||
@@ -66,8 +63,11 @@ void PipeCalls::serve(const HeldCall& call, uint32_t stream) {
     return control_terminal(call, stream);
   if (call.number == SYS_ioctl || call.number == SYS_fcntl) return control(call, stream);
   // The local pipe has Linux's answer to these.
-  if (call.size() == 0 || call.offset() || call.is_read() != launch_.files[stream].is_input())
-    return call.answer();
+  if (call.size() == 0 || call.offset()) return call.answer();
+  if (const OpenFile& file = launch_.files[stream]; call.is_read() != file.is_input()) {
+    return call.answer(LocalPipes::error_for_other_end(
+        file, os::flags_of(call.thread(), static_cast<int>(call.arguments[0]))));
+  }
   pipes_.begin_call(stream);
   queues_[stream].transfers.push_back({call});
   advance(stream);

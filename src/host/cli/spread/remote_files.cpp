@@ -85,10 +85,11 @@ fuse_lk_out as_answer(const struct flock& lock) {
 
 }  // namespace
 
-RemoteFiles::RemoteFiles(const Launch& launch, OriginCalls& origin, FileCalls& calls)
+RemoteFiles::RemoteFiles(const Launch& launch, OriginCalls& origin, FileCalls& calls, Copier& copier)
     : launch_(launch),
       origin_(origin),
       calls_(calls),
+      copier_(copier),
       device_(fuse::open_device()),
       root_(fuse::mount_on(device(), false, kLargestPiece)),
       buffer_(std::make_unique_for_overwrite<std::byte[]>(kBufferSize)) {}
@@ -102,7 +103,7 @@ void RemoteFiles::catch_up() {
   for (pollfd requests{device(), POLLIN}; poll(&requests, 1, 0) > 0; requests.fd = device()) serve();
 }
 
-void RemoteFiles::forget_size(uint32_t stream) const {
+void RemoteFiles::forget_size(uint32_t stream) {
   constexpr uint64_t kFarAway = uint64_t{1} << 62;
   const struct {
     fuse_out_header header;
@@ -110,6 +111,15 @@ void RemoteFiles::forget_size(uint32_t stream) const {
     uint64_t bytes = 0;
   } notice{{sizeof notice, FUSE_NOTIFY_STORE}, {kFirstFile + stream, kFarAway, sizeof notice.bytes}};
   std::ignore = ::write(device(), &notice, sizeof notice);
+  ends_moved_.set(stream);
+}
+
+// The kernel checks an append against its own end of the file, and puts the offset there.
+void RemoteFiles::let_go(const HeldCall& call, uint32_t stream, int flags) {
+  const bool appends = call.is_write() && ((flags | call.write_flags()) & O_APPEND) != 0;
+  if (!appends || !ends_moved_[stream]) return call.answer();
+  copier_.refresh("/proc/self/fd/" + std::to_string(folder()) + "/" + name_of(stream),
+                  [call](int64_t, const std::string&) { call.answer(); });
 }
 
 void RemoteFiles::serve_mapping(const HeldCall& call, uint32_t stream) {
@@ -188,9 +198,11 @@ void RemoteFiles::serve_file(const fuse_in_header& header, std::span<const std::
     case FUSE_OPEN:
       return open(header, static_cast<int>(parse<fuse_open_in>(body).flags));
     case FUSE_RELEASE: {
-      const FileCall close = call_on(parse<fuse_release_in>(body).fh, Verb::Close);
+      const uint64_t handle = parse<fuse_release_in>(body).fh;
+      const FileCall close = call_on(handle, Verb::Close);
+      if ((handle & kInherited) != 0) closed_.set(header.nodeid - kFirstFile);
       std::erase(descriptors_[header.nodeid], close.descriptor);
-      return ask(header, close);
+      return calls_.close_when_idle(close.descriptor, [=, this] { ask(header, close); });
     }
     case FUSE_READ: {
       const auto wanted = parse<fuse_read_in>(body);

@@ -23,13 +23,17 @@ class RemoteFiles {
   // Among the inherited file's flags. No file that is opened through /proc can have it.
   static constexpr int kInheritedMark = O_NOFOLLOW;
 
-  RemoteFiles(const Launch& launch, OriginCalls& origin, FileCalls& calls);
+  RemoteFiles(const Launch& launch, OriginCalls& origin, FileCalls& calls, Copier& copier);
 
   // For the worker, whose first open of each gives the inherited file.
   int folder() const { return root_.get(); }
   static std::string name_of(uint32_t stream) { return "keyspan-" + std::to_string(stream); }
 
   tracer::Guest::File identity_of(uint32_t stream) const;
+
+  // Whether the inherited file is. A call that was held before then may have another file at its descriptor
+  // by now.
+  bool is_closed(uint32_t stream) const { return closed_[stream]; }
 
   // Call serve() when it is readable.
   int device() const { return device_.get(); }
@@ -40,7 +44,10 @@ class RemoteFiles {
 
   // The kernel answers an io_submit past the end that it knows of by itself. This moves that end out of the
   // way.
-  void forget_size(uint32_t stream) const;
+  void forget_size(uint32_t stream);
+
+  // Lets a call on a file that is not the inherited one go on to the kernel.
+  void let_go(const HeldCall& call, uint32_t stream, int flags);
 
   // For mmap and syncfs, of which the kernel tells a FUSE server nothing.
   void serve_mapping(const HeldCall& call, uint32_t stream);
@@ -82,6 +89,7 @@ class RemoteFiles {
   const Launch& launch_;
   OriginCalls& origin_;
   FileCalls& calls_;
+  Copier& copier_;
   os::Fd device_;
   os::Fd root_;
   std::unique_ptr<std::byte[]> buffer_;
@@ -91,6 +99,8 @@ class RemoteFiles {
   std::set<std::pair<uint64_t, uint64_t>> lockers_;   // nodes, and processes that may have record locks there
   // By the thread, handle and offset of the next piece.
   std::map<std::tuple<pid_t, uint64_t, uint64_t>, SplitWrite> split_writes_;
+  tracer::Guest::Streams ends_moved_;  // by forget_size(), at any time
+  tracer::Guest::Streams closed_;
   bool close_may_unlock_ = false;
 };
 

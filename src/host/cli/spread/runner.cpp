@@ -270,7 +270,7 @@ std::vector<os::Fd> Runner::forward_files() {
     const OpenFile& file = launch_.files[stream];
     if (file.way == OpenFile::Way::Reopen) continue;
     if (file.is_regular()) {
-      if (!files_) files_.emplace(launch_, origin_, file_calls_);
+      if (!files_) files_.emplace(launch_, origin_, file_calls_, copier_);
       held_calls_.add(stream, files_->identity_of(stream));
       continue;
     }

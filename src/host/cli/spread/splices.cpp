@@ -104,13 +104,15 @@ bool Splices::is_opened_again(const End& end) {
 }
 
 // Reads the offsets too. Gives 0 or -errno.
-long Splices::check(Splice& splice) {
+long Splices::check(Splice& splice) const {
   const auto [call, source, sink] = std::tie(splice.call, splice.source, splice.sink);
   for (End* end : {&source, &sink}) {
     if (end->identity == tracer::Guest::File{} || (end->flags & O_PATH) != 0 ||
         (end->flags & O_ACCMODE) == (end == &sink ? O_RDONLY : O_WRONLY))
       return -EBADF;
     if (is_opened_again(*end)) return -EINVAL;  // only the worker can move its offset
+    if (end->stream && !end->is_regular && launch_.files[*end->stream].is_input() == (end == &sink))
+      return LocalPipes::error_for_other_end(launch_.files[*end->stream], end->flags);
     if (end->offset_at == 0) continue;
     if (end->is_pipe && call.number != SYS_copy_file_range) return -ESPIPE;
     if (!tracer::peek(call.thread(), end->offset_at, &end->offset.emplace(), call.size_of_offset()))

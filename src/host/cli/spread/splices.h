@@ -71,7 +71,7 @@ class Splices {
   static Splice parse(const HeldCall& call);
   void examine(pid_t thread, End& end) const;
   static bool is_opened_again(const End& end);
-  static long check(Splice& splice);
+  long check(Splice& splice) const;
   bool is_forwarded_pipe(const End& end) const;
   void advance(const Shared& splice);
   void ask_stand_in(const Shared& splice);

@@ -12,6 +12,7 @@
 #include <sys/wait.h>
 
 #include <cstring>
+#include <set>
 
 #include "abi/entry_protocol.h"
 #include "cli/spread/parts.h"
@@ -168,8 +169,10 @@ class StandIn {
   RealLocks locks_{std::bind_front(&StandIn::tell, this)};
   std::optional<Witness> witness_;
   os::Fd parent_;
-  bool started_ = false;      // until then signals stay pending, since the worker may yet run here
-  bool was_stopped_ = false;  // since the socket was last empty
+  bool started_ = false;        // until then signals stay pending, since the worker may yet run here
+  bool was_stopped_ = false;    // since the socket was last empty
+  bool may_be_ending_ = false;  // by a signal since then
+  std::set<uint64_t> turned_back_;
   int flushes_due_ = 0;
   uint64_t continues_ = 0;
   int stop_due_ = 0;
@@ -200,7 +203,7 @@ std::string StandIn::run() {
       if (const auto* refusal = std::get_if<Refused>(&*message)) return refusal->why;
       on_message(*message);
     }
-    was_stopped_ = false;
+    was_stopped_ = may_be_ending_ = false;
     if (channel_.is_broken() && !is_over_) end_as(SIGKILL);
     if (watched[2].revents != 0) report_parent();
     if (started_) pass_signals_on();
@@ -267,9 +270,15 @@ void StandIn::tell(const Message& news) {
 }
 
 // A read or write that has waited through our stop may be a killed thread's by now. Its host drops it if so.
+// One that comes back goes again only after a signal that could end the worker, or else SIGCONTs could starve
+// it.
 bool StandIn::turn_back(const auto* call) {
   if (call == nullptr || !call->moves_data() || call->bulk() == 0 || !started_) return false;
+  const bool is_back = turned_back_.erase(call->number) != 0;
   if (!was_stopped_ && !is_pending(SIGCONT)) return false;
+  pass_signals_on();
+  if (is_back && !may_be_ending_) return false;
+  turned_back_.insert(call->number);
   tell(FileAnswer{call->number, kAskAgain});
   return true;
 }
@@ -337,7 +346,10 @@ void StandIn::pass_signals_on() {
         !for_group && !queued && std::cmp_equal(info.ssi_signo, mark_of_parents_end());
     const int number = is_death_signal ? death_signal_ : static_cast<int>(info.ssi_signo);
     const bool is_own = is_for_own_write(info) && !for_group;
-    if (is_own || (number == SIGCONT && queued && info.ssi_int == kOwnContinue)) continue;
+    const bool is_agents = number == SIGCONT && queued && info.ssi_int == kOwnContinue;
+    const bool is_stop = number == SIGTSTP || number == SIGTTIN || number == SIGTTOU;
+    may_be_ending_ |= is_agents || (number != SIGCONT && !is_stop);
+    if (is_own || is_agents) continue;
     // Our group has been orphaned, which is nothing to a worker in another session. The SIGCONT that comes
     // with this may have merged with a real one.
     if (worker_left_session_ && info.ssi_code == SI_KERNEL && number == SIGHUP) continue;
@@ -345,7 +357,7 @@ void StandIn::pass_signals_on() {
       ++continues_;
       stop_due_ = 0;
     }
-    if (number == SIGTSTP || number == SIGTTIN || number == SIGTTOU) is_stop_for_group_ = for_group;
+    if (is_stop) is_stop_for_group_ = for_group;
     is_urged_ |= status_ && (number == SIGTERM || number == SIGINT || number == SIGHUP);
     channel_.send(Signal{.number = number,
                          .for_group = for_group,

@@ -3,12 +3,16 @@
 #include <sys/resource.h>
 
 #include <array>
+#include <csignal>
 #include <cstdio>
 
 #include "os/proc.h"
 #include "shim/runtime/kernel.h"
 
 namespace keyspan::spread {
+
+inline constexpr shim::SignalSet kIgnoredByDefault = shim::signal_bit(SIGCHLD) | shim::signal_bit(SIGCONT) |
+                                                     shim::signal_bit(SIGURG) | shim::signal_bit(SIGWINCH);
 
 // One look at a thread's status in /proc. A thread that has gone has no signals.
 class ThreadState {
@@ -20,6 +24,15 @@ class ThreadState {
   shim::SignalSet handled() const { return signals("\nSigCgt:"); }
   bool sleeps_deeply() const { return status_.find("\nState:\tD") != std::string::npos; }
 
+  // A signal will end it before it runs again. The kernel offers a process's signals to its first thread, so
+  // any other might get back to its program.
+  bool awaits_fatal_signal() const {
+    constexpr shim::SignalSet kStops = shim::signal_bit(SIGSTOP) | shim::signal_bit(SIGTSTP) |
+                                       shim::signal_bit(SIGTTIN) | shim::signal_bit(SIGTTOU);
+    const bool is_first = number("\nPid:", 10) == number("\nTgid:", 10);
+    return is_first && (pending() & ~(unheeded() | handled() | kIgnoredByDefault | kStops)) != 0;
+  }
+
   // Its effective user and group, and those for files.
   std::array<uint32_t, 4> acting_ids() const {
     std::array<uint32_t, 4> ids{};
@@ -30,9 +43,11 @@ class ThreadState {
   }
 
  private:
-  shim::SignalSet signals(std::string_view label) const {
+  shim::SignalSet signals(std::string_view label) const { return number(label, 16); }
+
+  uint64_t number(std::string_view label, int base) const {
     const size_t at = status_.find(label);
-    return at == std::string::npos ? 0 : strtoull(&status_[at + label.size()], nullptr, 16);
+    return at == std::string::npos ? 0 : strtoull(&status_[at + label.size()], nullptr, base);
   }
 
   std::string status_;
