@@ -17,3 +17,18 @@ A model ran the newest tests again and again, nine suites at a time on nine core
 **Cause.** `keyspan up` returns when every node serves and no shard is moving. A node that joins after the first layout gets its shards 1.5 s later, so that can hold too early. Of 33 starts of six nodes on busy cores, 25 ended with an uneven layout, and 1 of 12 with little load. No data is at risk, but many tests assume an even one.
 
 **Fix.** `LocalCluster` waits for the shards to come to rest, as some tests already did by themselves. All of 40 starts on four busy cores were then even.
+
+A run of `clients.ends` from before that fix also searched for nine minutes for an object on nodes 2 and 3 alone. The same cause would explain it, but its status was not kept.
+
+## Two tests of which thread gets a signal
+
+**Cause.** The tests were wrong, as [that of `getppid`](getppid-test-raced-its-own-thread.md) was. A new thread unblocks its signals as it starts, and then takes any that is pending for a first thread that has not run yet. Linux does the same.
+
+**Fix.** Both wait for their threads to start. The numbers of signals and the assertions are the same. These are failures among runs, twelve at a time on three busy cores:
+
+| Test | Before, on Linux | Before, on Keyspan | After, on Linux | After, on Keyspan |
+|---|---|---|---|---|
+| `a_post_sends_no_signal_to_another_thread` | 6 of 27 | 3 of 11 | 0 of 25 | 0 of 11 |
+| `test_other_waiters_leave_the_first_thread_its_alarms` | 11 of 187 | 0 of 100 | 0 of 762 | 0 of 96 |
+
+With [its bug](unlock-redirects-signal.md) put back, the first failed 14 runs of 15. Undoing the second's fix in `left_to_this_thread` failed neither its old form nor its new one. On Linux, the new one failed all four runs in which its waiters kept blocking and unblocking signals.

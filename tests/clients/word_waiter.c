@@ -24,11 +24,12 @@ static struct {
 }* shared;
 
 static _Thread_local volatile sig_atomic_t handled;
-static atomic_int wrong, done;
+static atomic_int wrong, dozers, done;
 
 static void count(int signal) { handled += signal; }
 
 static void* doze(void* unused) {
+  dozers++;
   while (!done) {
     const int before = handled;
     const struct timespec moment = {0, 500000};
@@ -101,6 +102,7 @@ static int wait_for_alarms(void) {
   }
   pthread_t thread;
   for (int i = 0; i < 4; i++) pthread_create(&thread, NULL, doze, NULL);
+  while (dozers < 4) usleep(1000);  // a thread that starts takes any pending signal, on Linux too
   const struct timespec patience = {20, 0};
   while (shared->round < kAlarms && syscall(SYS_futex, &shared->word, FUTEX_WAIT, 0, &patience) != 0 &&
          errno == EINTR)

@@ -57,6 +57,7 @@ void a_post_whose_wake_never_comes_ends_a_wait(void) {
 }
 void a_post_sends_no_signal_to_another_thread(void) {
   signal(SIGALRM, tick), pthread_create(&thread, 0, take, 0);
+  await(1), ticks = 0;  // a thread that starts takes any pending signal, on Linux too
   sem_init(semaphore + 1, 1, 0), ((int*)(semaphore + 1))[1] = 1;  // as if another node had a waiter
   for (int set = -1; ticks < 3000; sem_post(semaphore + 1), sem_wait(semaphore + 1)) if (set != ticks) set = ticks, ualarm(300, 0);
 }
