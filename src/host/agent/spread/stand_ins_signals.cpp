@@ -123,7 +123,12 @@ void StandIns::on_signal_request(Worker& worker, const spread::Message& message)
       worker.is_stopped = false;
       ++worker.continues;
     }
-    deliver(worker, {*signal});
+    // Each delivery takes a round trip, and answers wait behind them. A twin that has yet to go is as good as
+    // pending, so the two merge as they do in the kernel.
+    const auto& queue = worker.deliveries;
+    const bool merges = signal->number < __SIGRTMIN && queue.size() > 1 && queue.back().signal &&
+                        spread::to_bytes(*queue.back().signal) == spread::to_bytes(message);
+    if (!merges) deliver(worker, {*signal});
   } else if (std::holds_alternative<spread::Flush>(message) && !worker.flushes.empty()) {
     const Pending pending = std::move(worker.flushes.front());
     worker.flushes.pop_front();

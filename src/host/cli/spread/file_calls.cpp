@@ -24,11 +24,6 @@ void FileCalls::serve(Transfer transfer) {
   if (transfers_.size() == 1) carry_on();
 }
 
-void FileCalls::close_when_idle(int descriptor, std::function<void()> close) {
-  if (std::ranges::count(transfers_, descriptor, &Transfer::descriptor) == 0) return close();
-  closes_[descriptor] = std::move(close);
-}
-
 void FileCalls::carry_on() {
   const auto& [call, descriptor, offset, flags, done, is_split, kept] = transfers_.front();
   const int64_t size = std::min(Channel::kLargestPiece, call.size() - done);
@@ -51,6 +46,7 @@ void FileCalls::carry_on() {
 
 void FileCalls::read_whole() {
   Transfer& first = transfers_.front();
+  if (!first.call.is_alive()) return end(-EINTR);  // it was killed in the queue, and must take nothing
   origin_.ask(first.call.thread(),
               {.verb = FileCall::Verb::ReadWhole,
                .descriptor = first.descriptor,
@@ -98,8 +94,8 @@ void FileCalls::write(FileCall made, int64_t size) {
 }
 
 void FileCalls::end(int64_t result) {
-  // What did not fit the caller's memory is left for the next read. A killed caller's read stands, since
-  // a seek would go back over what others have read meanwhile.
+  // What did not fit the caller's memory is left for the next read. A killed caller's read stands, since the
+  // seek would go back over what others have read meanwhile.
   if (Transfer& first = transfers_.front(); first.kept > first.done && !is_killed(first.call)) {
     const int64_t back = first.done - std::exchange(first.kept, std::nullopt).value_or(0);
     return void(origin_.ask(
@@ -107,9 +103,7 @@ void FileCalls::end(int64_t result) {
         [=, this](const FileAnswer&) { end(result); }));
   }
   const HeldCall call = std::move(transfers_.front().call);
-  const int descriptor = transfers_.front().descriptor;
   transfers_.pop_front();
-  if (const auto close = closes_.extract(descriptor)) close_when_idle(descriptor, std::move(close.mapped()));
   if (!transfers_.empty()) carry_on();
   if (call.is_alive()) signal_if_too_large(call.thread(), result);
   call.answer(result);  // which may start another

@@ -28,9 +28,6 @@ class FileCalls {
 
   void serve(Transfer transfer);
 
-  // Runs `close` once no transfer has that descriptor. A held call does not keep the kernel's file open.
-  void close_when_idle(int descriptor, std::function<void()> close);
-
  private:
   void carry_on();
   void read_whole();
@@ -40,8 +37,7 @@ class FileCalls {
 
   OriginCalls& origin_;
   Copier& copier_;
-  std::deque<Transfer> transfers_;               // only the first is under way, so that pieces do not pile up
-  std::map<int, std::function<void()>> closes_;  // that wait, by descriptor
+  std::deque<Transfer> transfers_;  // only the first is under way, so that pieces do not pile up
 };
 
 }  // namespace keyspan::spread

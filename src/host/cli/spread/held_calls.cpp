@@ -20,7 +20,7 @@ HeldCalls::HeldCalls(const Launch& launch, Guest& guest, OriginCalls& origin, Fi
       pipes_(pipes),
       remote_files_(remote_files),
       serve_process_(std::move(serve_process)),
-      splices_(launch, guest, origin, local_pipes, std::bind_front(&HeldCalls::serve_on, this)),
+      splices_(launch, guest, origin, local_pipes, remote_files, std::bind_front(&HeldCalls::serve_step, this)),
       has_fast_pipes_(Plan::parse(launch.plan).value_or(Plan{}).fast_pipes) {}
 
 void HeldCalls::add(uint32_t stream, Guest::File identity) const {
@@ -50,13 +50,11 @@ bool HeldCalls::serve(int tracer) {
     serve_submission(call, held.streams);
   } else if (call.number == SYS_mmap && remote_files_) {
     remote_files_->serve_mapping(call, stream);
-  } else if (call.number == SYS_syncfs && remote_files_) {
-    remote_files_->sync_all(call, stream);
   } else if (Guest::is_poll(call)) {
     pipes_.serve_poll(call, held.streams);
   } else if (Guest::is_splice(call)) {
     splices_.serve(call);
-  } else if (!serve_flags(call, launch_.files.at(stream))) {
+  } else {
     serve_on(call, stream);
   }
   return true;
@@ -100,7 +98,22 @@ bool HeldCalls::serve_flags(const HeldCall& call, const OpenFile& file) {
 }
 
 void HeldCalls::serve_on(const HeldCall& call, uint32_t stream) {
-  launch_.files.at(stream).is_regular() ? serve_regular(call, stream) : pipes_.serve(call, stream);
+  // The descriptor may have come to mean another file since the tracer looked.
+  if (remote_files_ && remote_files_->is_closed(stream)) {
+    const Guest::Streams now = guest_.streams_in(call.thread(), call);
+    stream = std::countr_zero(now.to_ullong());
+    if (now.none()) return call.answer();
+  }
+  const OpenFile& file = launch_.files.at(stream);
+  if (call.number == SYS_syncfs && remote_files_) return remote_files_->sync_all(call, stream);
+  if (!serve_flags(call, file)) file.is_regular() ? serve_regular(call, stream) : pipes_.serve(call, stream);
+}
+
+// A splice keeps its files, whatever becomes of the worker's descriptors.
+void HeldCalls::serve_step(const HeldCall& step, uint32_t stream) {
+  const OpenFile& file = launch_.files.at(stream);
+  if (!file.is_regular()) return pipes_.serve(step, stream);
+  files_.serve({step, file.descriptors.at(0), step.offset()});
 }
 
 void HeldCalls::serve_regular(const HeldCall& call, uint32_t stream) {
@@ -125,6 +138,7 @@ void HeldCalls::serve_regular(const HeldCall& call, uint32_t stream) {
   // The kernel brings such a read to RemoteFiles in one request, or refuses its negative count.
   const bool is_short_read = call.number == SYS_read && call.arguments[2] <= Channel::kLargestPiece;
   if (call.offset() ? call.offset() < 0 : is_short_read || call.size() == 0) return call.answer();
+  remote.keep_open(stream, call);
   files_.serve({call, descriptor, call.offset(), call.write_flags()});
 }
 

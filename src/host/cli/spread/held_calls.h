@@ -30,6 +30,7 @@ class HeldCalls {
   void serve_submission(const HeldCall& call, tracer::Guest::Streams streams);
   bool serve_flags(const HeldCall& call, const OpenFile& file);
   void serve_on(const HeldCall& call, uint32_t stream);
+  void serve_step(const HeldCall& step, uint32_t stream);
   void serve_regular(const HeldCall& call, uint32_t stream);
 
   const Launch& launch_;

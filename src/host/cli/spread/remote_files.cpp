@@ -27,6 +27,7 @@ using Verb = FileCall::Verb;
 constexpr uint64_t kFirstFile = kFirstForwardedInode;
 constexpr uint32_t kLargestPiece = Channel::kLargestPiece;
 constexpr uint16_t kPagesInPiece = 256;  // each buffer of a writev takes at least one
+constexpr int kLookIntervalMs = 8;       // nothing tells of a held call's death
 constexpr size_t kBufferSize = kLargestPiece + FUSE_MIN_READ_BUFFER;
 constexpr uint32_t kAllowSharedMappings = 1 << 4;  // FUSE_DIRECT_IO_ALLOW_MMAP, of Linux 6.6
 
@@ -101,6 +102,25 @@ tracer::Guest::File RemoteFiles::identity_of(uint32_t stream) const {
 void RemoteFiles::catch_up() {
   if (!close_may_unlock_) return;
   for (pollfd requests{device(), POLLIN}; poll(&requests, 1, 0) > 0; requests.fd = device()) serve();
+  finish_closes();
+}
+
+void RemoteFiles::keep_open(uint32_t stream, const HeldCall& call) {
+  const std::pair key(launch_.files[stream].descriptors.at(0), call.thread());
+  if (!keepers_.contains(key)) std::erase_if(keepers_, [](const auto& old) { return !old.second.is_alive(); });
+  keepers_.insert_or_assign(key, call);
+}
+
+int RemoteFiles::finish_closes() {
+  std::erase_if(closing_, [this](int descriptor) {
+    const bool is_kept = std::ranges::any_of(
+        keepers_, [=](const auto& each) { return each.first.first == descriptor && each.second.is_alive(); });
+    if (!is_kept) origin_.ask(0, {.verb = Verb::Close, .descriptor = descriptor}, [](const FileAnswer&) {});
+    return !is_kept;
+  });
+  if (closing_.empty()) return -1;
+  if (close_may_unlock_) eventfd_write(kReadOutput, 1);  // so an announcement still waits for catch_up()
+  return kLookIntervalMs;
 }
 
 void RemoteFiles::forget_size(uint32_t stream) {
@@ -199,10 +219,10 @@ void RemoteFiles::serve_file(const fuse_in_header& header, std::span<const std::
       return open(header, static_cast<int>(parse<fuse_open_in>(body).flags));
     case FUSE_RELEASE: {
       const uint64_t handle = parse<fuse_release_in>(body).fh;
-      const FileCall close = call_on(handle, Verb::Close);
       if ((handle & kInherited) != 0) closed_.set(header.nodeid - kFirstFile);
-      std::erase(descriptors_[header.nodeid], close.descriptor);
-      return calls_.close_when_idle(close.descriptor, [=, this] { ask(header, close); });
+      std::erase(descriptors_[header.nodeid], closing_.emplace_back(static_cast<int>(handle)));
+      finish_closes();
+      return send(header.unique, 0);
     }
     case FUSE_READ: {
       const auto wanted = parse<fuse_read_in>(body);

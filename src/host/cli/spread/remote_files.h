@@ -31,9 +31,15 @@ class RemoteFiles {
 
   tracer::Guest::File identity_of(uint32_t stream) const;
 
-  // Whether the inherited file is. A call that was held before then may have another file at its descriptor
-  // by now.
+  // Whether the worker has closed the inherited file.
   bool is_closed(uint32_t stream) const { return closed_[stream]; }
+
+  // A held call has no reference to its file, so another thread's close does not wait for it. This keeps the
+  // stand-in's descriptor open until the call is answered or its thread is killed.
+  void keep_open(uint32_t stream, const HeldCall& call);
+
+  // Closes the stand-in's descriptors that are no longer kept. Returns when to call again, as for poll.
+  int finish_closes();
 
   // Call serve() when it is readable.
   int device() const { return device_.get(); }
@@ -46,7 +52,7 @@ class RemoteFiles {
   // way.
   void forget_size(uint32_t stream);
 
-  // Lets a call on a file that is not the inherited one go on to the kernel.
+  // Lets a call on a file that has been opened again go on to the kernel.
   void let_go(const HeldCall& call, uint32_t stream, int flags);
 
   // For mmap and syncfs, of which the kernel tells a FUSE server nothing.
@@ -101,6 +107,8 @@ class RemoteFiles {
   std::map<std::tuple<pid_t, uint64_t, uint64_t>, SplitWrite> split_writes_;
   tracer::Guest::Streams ends_moved_;  // by forget_size(), at any time
   tracer::Guest::Streams closed_;
+  std::vector<int> closing_;                           // the stand-in's descriptors
+  std::map<std::pair<int, pid_t>, HeldCall> keepers_;  // the latest, by such a descriptor and thread
   bool close_may_unlock_ = false;
 };
 

@@ -6,7 +6,6 @@
 
 #include "cli/spread/file_calls.h"
 #include "cli/spread/parts.h"
-#include "cli/spread/remote_files.h"
 #include "cli/spread/room.h"
 #include "cli/spread/thread_state.h"
 #include "cli/spread/without_waiting.h"
@@ -57,6 +56,9 @@ void Splices::serve(const HeldCall& call) {
   }
   if (is_for_kernel || (splice->size == 0 && call.number != SYS_copy_file_range)) return call.answer();
   if (const long error = check(*splice); error != 0 || splice->size == 0) return call.answer(error);
+  for (const End* end : {&source, &sink}) {
+    if (files_ && end->stream && end->is_regular) files_->keep_open(*end->stream, call);
+  }
   splice->is_for_stand_in = call.number == SYS_splice && is_forwarded_pipe(source) &&
                             (is_forwarded_pipe(sink) || (sink.stream && sink.is_regular));
   if (source.is_sequential || source.offset) return advance(splice);

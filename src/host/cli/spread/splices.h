@@ -7,6 +7,7 @@
 #include "cli/spread/held_call.h"
 #include "cli/spread/local_pipes.h"
 #include "cli/spread/origin_calls.h"
+#include "cli/spread/remote_files.h"
 #include "os/fd.h"
 #include "tracer/guest.h"
 
@@ -24,8 +25,8 @@ class Splices {
   using Serve = std::function<void(const HeldCall&, uint32_t stream)>;
 
   Splices(const Launch& launch, const tracer::Guest& guest, OriginCalls& origin, LocalPipes& pipes,
-          Serve serve)
-      : launch_(launch), guest_(guest), origin_(origin), pipes_(pipes), serve_(std::move(serve)) {}
+          std::optional<RemoteFiles>& files, Serve serve)
+      : launch_(launch), guest_(guest), origin_(origin), pipes_(pipes), files_(files), serve_(std::move(serve)) {}
 
   void serve(const HeldCall& call);
 
@@ -88,6 +89,7 @@ class Splices {
   const tracer::Guest& guest_;
   OriginCalls& origin_;
   LocalPipes& pipes_;
+  std::optional<RemoteFiles>& files_;
   const Serve serve_;
   std::vector<Shared> waiting_;
   std::map<tracer::Guest::File, bool> is_kernels_;  // for each pipe that has been spliced

@@ -169,10 +169,10 @@ class StandIn {
   RealLocks locks_{std::bind_front(&StandIn::tell, this)};
   std::optional<Witness> witness_;
   os::Fd parent_;
-  bool started_ = false;        // until then signals stay pending, since the worker may yet run here
-  bool was_stopped_ = false;    // since the socket was last empty
+  bool started_ = false;      // until then signals stay pending, since the worker may yet run here
+  bool was_stopped_ = false;  // since the socket was last empty
   bool may_be_ending_ = false;  // by a signal since then
-  std::set<uint64_t> turned_back_;
+  std::set<std::pair<uint64_t, bool>> turned_back_;  // calls' numbers, each with may_be_ending_ as it was
   int flushes_due_ = 0;
   uint64_t continues_ = 0;
   int stop_due_ = 0;
@@ -270,17 +270,17 @@ void StandIn::tell(const Message& news) {
 }
 
 // A read or write that has waited through our stop may be a killed thread's by now. Its host drops it if so.
-// One that comes back goes again only after a signal that could end the worker, or else SIGCONTs could starve
-// it.
+// Each goes back at most twice, so that no signals can starve it. One of those turns is saved for a SIGCONT
+// that comes with a sign of the worker's end.
 bool StandIn::turn_back(const auto* call) {
   if (call == nullptr || !call->moves_data() || call->bulk() == 0 || !started_) return false;
-  const bool is_back = turned_back_.erase(call->number) != 0;
-  if (!was_stopped_ && !is_pending(SIGCONT)) return false;
-  pass_signals_on();
-  if (is_back && !may_be_ending_) return false;
-  turned_back_.insert(call->number);
-  tell(FileAnswer{call->number, kAskAgain});
-  return true;
+  if (is_pending(SIGCONT)) pass_signals_on();
+  if (was_stopped_ && turned_back_.emplace(call->number, may_be_ending_).second) {
+    tell(FileAnswer{call->number, kAskAgain});
+    return true;
+  }
+  for (const bool either : {false, true}) turned_back_.erase({call->number, either});
+  return false;
 }
 
 void StandIn::on_message(Message& message) {
@@ -347,8 +347,7 @@ void StandIn::pass_signals_on() {
     const int number = is_death_signal ? death_signal_ : static_cast<int>(info.ssi_signo);
     const bool is_own = is_for_own_write(info) && !for_group;
     const bool is_agents = number == SIGCONT && queued && info.ssi_int == kOwnContinue;
-    const bool is_stop = number == SIGTSTP || number == SIGTTIN || number == SIGTTOU;
-    may_be_ending_ |= is_agents || (number != SIGCONT && !is_stop);
+    may_be_ending_ |= is_agents || number != SIGCONT;
     if (is_own || is_agents) continue;
     // Our group has been orphaned, which is nothing to a worker in another session. The SIGCONT that comes
     // with this may have merged with a real one.
@@ -357,7 +356,7 @@ void StandIn::pass_signals_on() {
       ++continues_;
       stop_due_ = 0;
     }
-    if (is_stop) is_stop_for_group_ = for_group;
+    if (number == SIGTSTP || number == SIGTTIN || number == SIGTTOU) is_stop_for_group_ = for_group;
     is_urged_ |= status_ && (number == SIGTERM || number == SIGINT || number == SIGHUP);
     channel_.send(Signal{.number = number,
                          .for_group = for_group,

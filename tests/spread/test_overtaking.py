@@ -1,0 +1,55 @@
+"""A close, a kill or a signal comes while a call on a forwarded file is under way."""
+
+import pytest
+from jobs import SpreadCluster, agree
+from weather import Weather
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with SpreadCluster(nodes=4) as made, Weather(made, "--delay-ms=1"):
+        yield made
+
+
+def test_a_file_is_closed_only_when_its_splice_ends(cluster, folder):
+    """The lseek is served after the splice has begun. The lock shows the close."""
+    agree(cluster, folder, """
+        import fcntl
+        pid = start_ready('''
+        import fcntl, threading
+        out, into = os.pipe(); fcntl.flock(9, fcntl.LOCK_EX)
+        thread = threading.Thread(target=lambda: say(libc.splice(out, None, 9, None, 4, 0))); thread.start()
+        while not open(f"/proc/self/task/{thread.native_id}/syscall").read().startswith("275 "): time.sleep(.001)
+        os.lseek(9, 0, os.SEEK_CUR); os.close(9); say("closed"); os.write(into, b"line"); thread.join()
+        ready(); pause()
+        ''', lambda: os.dup2(os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC), 9))
+        with open("log") as log: fcntl.flock(log, fcntl.LOCK_EX); say(log.read())
+        os.kill(pid, SIGKILL); wait(pid)
+    """)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="known issue: spread-faulting-read-skips")
+def test_a_large_read_into_bad_memory_moves_the_offset_only_forwards(cluster, folder):
+    agree(cluster, folder, """
+        with open("data", "wb") as file: file.truncate(64 << 20)
+        wait(start('''
+        libc.mmap.restype = ctypes.c_void_p; pages = libc.mmap(None, 32 << 20, 3, 0x22, -1, 0)
+        libc.mprotect(ctypes.c_void_p(pages + (16 << 20)), 16 << 20, 0)
+        if (reader := os.fork()) == 0: libc.read(0, ctypes.c_void_p(pages), 32 << 20); os._exit(0)
+        while (offset := os.lseek(0, 0, os.SEEK_CUR)) == 0: time.sleep(.001)
+        wait(reader); say(offset, os.lseek(0, 0, os.SEEK_CUR))
+        ''', lambda: os.dup2(os.open("data", os.O_RDONLY), 0)))
+    """)
+
+
+@pytest.mark.parametrize("signal", ["SIGCONT", "SIGWINCH"])
+def test_a_repeated_signal_starves_no_write(cluster, folder, signal):
+    """The signals come faster than they can be delivered."""
+    agree(cluster, folder, f"""
+        log = os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+        pid = start_ready("pthread_sigmask(SIG_BLOCK, [{signal}]); ready(); sigwait([{signal}]); [os.write(2, b'.') for _ in range(20)]; pause()",
+                          lambda: os.dup2(log, 2))
+        handle, end = os.pidfd_open(pid), time.monotonic() + 20
+        while os.fstat(log).st_size < 20 and time.monotonic() < end: pidfd_send_signal(handle, {signal}); time.sleep(.0005)
+        say(os.fstat(log).st_size); pidfd_send_signal(handle, SIGKILL); wait(pid)
+    """)
