@@ -4,8 +4,12 @@
 
 **Cause.** The whole read moved the offset by more than the caller could take. A negative count was also taken for a large one.
 
-**Fix.** The stand-in seeks back by what was not stored, and a negative count goes to the kernel. Another reader of that offset can still get in before the seek.
+**Fix.** The stand-in seeks back by what was not stored, and a negative count goes to the kernel. A short `readv` had the same fault, and now seeks back too.
 
-**Test.** `test_a_large_read_takes_only_what_fits_its_memory` in `spread.bulk`.
+**Test.** `test_a_large_read_takes_only_what_fits_its_memory` in `spread.bulk`, and `test_a_short_read_takes_only_what_fits_its_memory` in `spread.overtaking`, whose `readv` skipped 12 KB.
 
 **Cost.** A round trip for such a read.
+
+**What is left.** Another reader of that offset can get in before the seek, so this bug stays open. `test_a_read_into_bad_memory_moves_the_offset_only_forwards` in `spread.overtaking` is expected to fail. Since [the fix for pinned pages](spread-stopped-reader-pins-page.md), a short `read` has that race too.
+
+**Untried.** Asking only for as much as the caller's mappings can take. That costs a look at `/proc/PID/maps` for each read.

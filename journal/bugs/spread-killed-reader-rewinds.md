@@ -4,8 +4,8 @@
 
 **Cause.** The seek back over what a large read could not store also ran for a killed reader. Others had read meanwhile.
 
-**Fix.** A killed caller's read stands, as if the signal had come just after it.
+**Fix.** A killed caller's read stands, as if the signal had come just after it. One that is killed before its turn reads nothing.
 
 **Test.** `test_a_killed_readers_large_read_is_not_taken_back` in `spread.order` saw the offset go back to 0 without the fix.
 
-**Cost.** One look in `/proc` for a large read that is cut short.
+**Cost.** One look in `/proc` for a read that is cut short.

@@ -29,7 +29,7 @@ def test_a_file_is_closed_only_when_its_splice_ends(cluster, folder):
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="known issue: spread-faulting-read-skips")
-def test_a_large_read_into_bad_memory_moves_the_offset_only_forwards(cluster, folder):
+def test_a_read_into_bad_memory_moves_the_offset_only_forwards(cluster, folder):
     agree(cluster, folder, """
         with open("data", "wb") as file: file.truncate(64 << 20)
         wait(start('''
@@ -52,4 +52,40 @@ def test_a_repeated_signal_starves_no_write(cluster, folder, signal):
         handle, end = os.pidfd_open(pid), time.monotonic() + 20
         while os.fstat(log).st_size < 20 and time.monotonic() < end: pidfd_send_signal(handle, {signal}); time.sleep(.0005)
         say(os.fstat(log).st_size); pidfd_send_signal(handle, SIGKILL); wait(pid)
+    """)
+
+
+@pytest.mark.parametrize("file", ["0", pytest.param("os.open('/dev/stdin', 0)", marks=pytest.mark.xfail(
+    strict=False, raises=(AssertionError, pytest.fail.Exception), reason="known issue: spread-stopped-reader-pins-page"))], ids=["inherited", "again"])
+def test_a_stopped_reader_holds_no_page_of_its_segment(cluster, folder, file):
+    agree(cluster, folder, f"""
+        import select
+        with open("data", "wb") as data: data.truncate(1 << 40)
+        libc.shmat.restype = ctypes.c_void_p; segment = libc.shmget(0, 4096, 0o600); page = libc.shmat(segment, None, 0)
+        pid = start_ready(f'''
+        libc.shmat.restype = ctypes.c_void_p; page, file = ctypes.c_void_p(libc.shmat({{segment}}, None, 0)), {file}
+        libc.read(file, page, 8); ready()
+        while True: libc.read(file, page, 8)
+        ''', lambda: os.dup2(os.open("data", os.O_RDONLY), 0))
+        libc.shmctl(segment, 0, None)
+        for _ in range(10):
+            time.sleep(.02); os.kill(pid, SIGSTOP); wait(pid, os.WUNTRACED)
+            copier = os.fork() or (ctypes.memset(page, 1, 1), os._exit(0))
+            has_copied = bool(select.select([os.pidfd_open(copier)], [], [], 10)[0])
+            os.kill(pid, SIGCONT); say(has_copied, wait(copier))
+            if not has_copied: break
+        os.kill(pid, SIGKILL); wait(pid); os.remove("data")
+    """)
+
+
+@pytest.mark.parametrize("read", ["libc.read(0, ctypes.c_void_p(at), 8192)", "libc.readv(0, (ctypes.c_long * 2)(at, 8192), 1)"],
+                         ids=["read", "readv"])
+def test_a_short_read_takes_only_what_fits_its_memory(cluster, folder, read):
+    agree(cluster, folder, f"""
+        os.system("seq 20000 >data")
+        wait(start('''
+        libc.mmap.restype = ctypes.c_void_p; pages = libc.mmap(None, 12288, 3, 0x22, -1, 0)
+        libc.mprotect(ctypes.c_void_p(pages + 4096), 8192, 0)
+        for at in pages, pages + 4096: say({read}, os.lseek(0, 0, os.SEEK_CUR))
+        ''', lambda: os.dup2(os.open("data", os.O_RDONLY), 0)))
     """)

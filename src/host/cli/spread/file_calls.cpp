@@ -28,6 +28,7 @@ void FileCalls::carry_on() {
   const auto& [call, descriptor, offset, flags, done, is_split, kept] = transfers_.front();
   const int64_t size = std::min(Channel::kLargestPiece, call.size() - done);
   if (call.is_read()) {
+    if (!call.is_alive()) return end(-EINTR);  // so a reader that was killed in the queue takes nothing
     if (!offset && size < call.size() && !is_split && !kept) return read_whole();
     return read({.verb = kept ? FileCall::Verb::TakePiece : FileCall::Verb::Read,
                  .descriptor = descriptor,
@@ -46,7 +47,6 @@ void FileCalls::carry_on() {
 
 void FileCalls::read_whole() {
   Transfer& first = transfers_.front();
-  if (!first.call.is_alive()) return end(-EINTR);  // it was killed in the queue, and must take nothing
   origin_.ask(first.call.thread(),
               {.verb = FileCall::Verb::ReadWhole,
                .descriptor = first.descriptor,
@@ -60,14 +60,19 @@ void FileCalls::read_whole() {
 
 void FileCalls::read(FileCall made, int64_t size) {
   Transfer& first = transfers_.front();
-  const auto count = [=, this, &first](int64_t result, const std::string&) {
+  const auto count = [=, this, &first](int64_t result) {
     first.done += std::clamp<int64_t>(result, 0, size);
     result < size || first.done == first.call.size() ? end(first.done != 0 ? first.done : result)
                                                      : carry_on();
   };
   made.size = size;
   origin_.ask(first.call.thread(), std::move(made), [=, this, &first](const FileAnswer& got) {
-    got.result > 0 ? copier_.store(first.call, first.done, got.bytes, count) : count(got.result, {});
+    if (got.result <= 0) return count(got.result);
+    copier_.store(first.call, first.done, got.bytes,
+                  [count, &first, taken = got.result](int64_t stored, const std::string&) {
+                    if (stored < taken && !first.offset && !first.kept) first.kept = first.done + taken;
+                    count(stored);
+                  });
   });
 }
 

@@ -21,7 +21,7 @@ class FileCalls {
     int flags = 0;                  // of a write, as for `open`
     int64_t done = 0;
     bool is_split = false;        // the stand-in has no room for the whole call
-    std::optional<int64_t> kept;  // the count of the whole read, once the stand-in has made it
+    std::optional<int64_t> kept;  // what the stand-in has read, after a whole read or a store that failed
   };
 
   FileCalls(OriginCalls& origin, Copier& copier) : origin_(origin), copier_(copier) {}

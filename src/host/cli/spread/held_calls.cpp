@@ -20,7 +20,8 @@ HeldCalls::HeldCalls(const Launch& launch, Guest& guest, OriginCalls& origin, Fi
       pipes_(pipes),
       remote_files_(remote_files),
       serve_process_(std::move(serve_process)),
-      splices_(launch, guest, origin, local_pipes, remote_files, std::bind_front(&HeldCalls::serve_step, this)),
+      splices_(launch, guest, origin, local_pipes, remote_files,
+               std::bind_front(&HeldCalls::serve_step, this)),
       has_fast_pipes_(Plan::parse(launch.plan).value_or(Plan{}).fast_pipes) {}
 
 void HeldCalls::add(uint32_t stream, Guest::File identity) const {
@@ -135,9 +136,9 @@ void HeldCalls::serve_regular(const HeldCall& call, uint32_t stream) {
         origin_.ask(call.thread(), {.verb = FileCall::Verb::CountUnread, .descriptor = descriptor},
                     [call](const FileAnswer& got) { call.answer_at(call.arguments[2], got.result); }));
   }
-  // The kernel brings such a read to RemoteFiles in one request, or refuses its negative count.
-  const bool is_short_read = call.number == SYS_read && call.arguments[2] <= Channel::kLargestPiece;
-  if (call.offset() ? call.offset() < 0 : is_short_read || call.size() == 0) return call.answer();
+  // The kernel gets only what moves nothing. It would pin the buffer, for as long as the stand-in is stopped.
+  const bool is_negative_read = call.number == SYS_read && call.arguments[2] < 0;
+  if (call.offset() ? call.offset() < 0 : is_negative_read || call.size() == 0) return call.answer();
   remote.keep_open(stream, call);
   files_.serve({call, descriptor, call.offset(), call.write_flags()});
 }

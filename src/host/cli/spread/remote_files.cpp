@@ -107,7 +107,8 @@ void RemoteFiles::catch_up() {
 
 void RemoteFiles::keep_open(uint32_t stream, const HeldCall& call) {
   const std::pair key(launch_.files[stream].descriptors.at(0), call.thread());
-  if (!keepers_.contains(key)) std::erase_if(keepers_, [](const auto& old) { return !old.second.is_alive(); });
+  if (!keepers_.contains(key))
+    std::erase_if(keepers_, [](const auto& old) { return !old.second.is_alive(); });
   keepers_.insert_or_assign(key, call);
 }
 

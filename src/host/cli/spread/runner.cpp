@@ -371,7 +371,8 @@ void Runner::on_message(Message& message) {
 
 // Gives the soonest time-out for poll, in which -1 is never. Each may give the later ones work.
 int Runner::look() {
-  const std::array timeouts{held_calls_.look(), pipe_calls_.look(), files_ ? files_->finish_closes() : -1, origin_.look()};
+  const std::array timeouts{held_calls_.look(), pipe_calls_.look(), files_ ? files_->finish_closes() : -1,
+                            origin_.look()};
   return std::ranges::min(timeouts, std::less<unsigned>());
 }
 

@@ -26,7 +26,12 @@ class Splices {
 
   Splices(const Launch& launch, const tracer::Guest& guest, OriginCalls& origin, LocalPipes& pipes,
           std::optional<RemoteFiles>& files, Serve serve)
-      : launch_(launch), guest_(guest), origin_(origin), pipes_(pipes), files_(files), serve_(std::move(serve)) {}
+      : launch_(launch),
+        guest_(guest),
+        origin_(origin),
+        pipes_(pipes),
+        files_(files),
+        serve_(std::move(serve)) {}
 
   void serve(const HeldCall& call);
 

@@ -169,8 +169,8 @@ class StandIn {
   RealLocks locks_{std::bind_front(&StandIn::tell, this)};
   std::optional<Witness> witness_;
   os::Fd parent_;
-  bool started_ = false;      // until then signals stay pending, since the worker may yet run here
-  bool was_stopped_ = false;  // since the socket was last empty
+  bool started_ = false;        // until then signals stay pending, since the worker may yet run here
+  bool was_stopped_ = false;    // since the socket was last empty
   bool may_be_ending_ = false;  // by a signal since then
   std::set<std::pair<uint64_t, bool>> turned_back_;  // calls' numbers, each with may_be_ending_ as it was
   int flushes_due_ = 0;
