@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from localcluster import BIN, LocalCluster, eventually, run_checked
-from support import read_line
+from support import comes_true, read_line
 from test_leaving import await_rest
 from test_spaces import ADA, BOB, open_site
 from weather import Weather
@@ -245,12 +245,21 @@ def test_a_caller_of_many_queues_can_fill_its_quota(wide_site, quota_comes):
     assert wide_site.perl("queues", 0, FILL_QUEUES) == "192"
 
 
+REWRITE_SEGMENT = """($segment, $set) = (shmget(0, 24 << 20, 0600), semget(0, 1, 0600));
+    while (time < $^T + 6) { shmwrite($segment, chr(++$round % 255 + 1) x (24 << 20), 0, 24 << 20) && semop($set, pack('s3', 0, 1, 0)) or die $! }"""
+
+
 def test_a_writer_gathers_no_pages_in_the_room_of_a_quota(wide_site):
     reserve(wide_site, "create", "bystander", "300M")
-    rewrite = """($segment, $set) = (shmget(0, 24 << 20, 0600), semget(0, 1, 0600));
-        while (time < $^T + 6) { shmwrite($segment, chr(++$round % 255 + 1) x (24 << 20), 0, 24 << 20) && semop($set, pack('s3', 0, 1, 0)) or die $! }"""
-    wide_site.perl("writer", 0, rewrite)
+    wide_site.perl("writer", 0, REWRITE_SEGMENT)
     assert most_used(wide_site) < 16 * MB  # an even part of two copies is 6
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: early-sigbus-near-full")
+def test_a_quota_finds_an_even_layout_after_an_earlier_writer(wide_site):
+    wide_site.perl("writer", 0, REWRITE_SEGMENT)
+    wide_site.space("create", "later", "--memory", "10M")
+    assert comes_true(lambda: most_used(wide_site) < 16 * MB, 5)
 
 
 def test_the_private_queues_of_a_space_with_a_quota_favour_no_node(site, emptied):

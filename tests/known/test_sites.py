@@ -212,7 +212,6 @@ def test_a_job_can_grow_to_most_of_the_room_that_the_manual_gives(folder):
     grow(folder, rewrites=False)
 
 
-@known("early-sigbus-near-full", is_race=True)
 def test_a_job_can_grow_as_far_after_it_has_rewritten_scattered_pages(folder):
     grow(folder, rewrites=True)
 
