@@ -1,7 +1,14 @@
-# A shutdown beside a suspected node left an agent running
+# A shutdown missed a node that could hear, but had never answered
 
-**Found by** a full run of the tests. This bug is open, and its cause has not been found.
+**Found by** a full run of the tests, in which `test_a_shutdown_reaches_a_suspect_that_no_council_is_left_to_clear` failed once.
 
-**How it showed.** fe3cf81b made a shutdown tell suspected nodes too. Its test failed 5 of 5 times before that, and then passed eight times. In the ninth run, an agent was still alive after 60 s. We do not know which.
+**How it showed.** That test drops all that node3 sends. With six copies of it on three cores, node3 outlived the shutdown in about one run of ten. The command named it as silent each time.
 
-**Test.** `test_a_shutdown_reaches_a_suspect_that_no_council_is_left_to_clear` is unchanged, but is now expected to fail at times.
+**Cause.** The order went over the links, and a link carries nothing until its peer has answered a first ping, which gives both ends their key. node3 had joined just before the cut, and sometimes node0 had yet to meet it.
+A build that logged each meeting showed this: in 48 runs, node3 was left in all 5 without one, and in none of the other 43.
+
+**Fix.** For its last 2 s, the operator's agent repeats the order to each member that has not confirmed it, in a datagram of the council's, which needs no handshake. It names one agent process, so a late copy cannot end the next one at that address.
+
+**Tests.** `test_a_shutdown_reaches_a_node_that_hears_but_has_never_answered` starts the operator's agent after the cut. It failed 3 times of 3 without the fix. The first test is unchanged, and is no longer expected to fail.
+
+**Cost.** One more kind of council message, in the same new protocol version. An expelled node that can hear now ends too, though the command still names it.

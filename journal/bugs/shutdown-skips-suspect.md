@@ -10,6 +10,6 @@
 
 **Test.** `test_a_shutdown_reaches_a_suspect_that_no_council_is_left_to_clear`, which failed five times of five without the fix.
 
-**Cost.** None. A node that is already expelled is still only named.
+**Cost.** None. A node that was already expelled was only named, until [a later fix](shutdown-can-leave-agent.md).
 
 **Not shown.** That this was the cause of the first failure, whose logs are gone. With four copies of the suite on one core, the six older tests of shutdowns passed 48 times of 48, at least 24 of them before the fix.

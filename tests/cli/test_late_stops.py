@@ -80,13 +80,25 @@ def test_a_shutdown_names_the_nodes_that_it_cannot_reach():
         eventually(lambda: [is_dead(agent) for agent in agents] == [True, True, True, False])
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="known issue: shutdown-can-leave-agent")
 def test_a_shutdown_reaches_a_suspect_that_no_council_is_left_to_clear(tmp_path):
     with configured(tmp_path, 4, "lease_ms = 60000\n") as cluster:
         agents = [agent_pid(cluster, node) for node in range(4)]
         cluster.drill("cut", 3, "--one-way")
         eventually(lambda: cluster.ask_agent(0, "status")["nodes"][3]["state"] == "suspected")
         cluster.keyspan("shutdown", "--node", 0, check=False)
+        assert comes_true(lambda: all(map(is_dead, agents)), PATIENCE)
+
+
+def test_a_shutdown_reaches_a_node_that_hears_but_has_never_answered(tmp_path):
+    with configured(tmp_path, 5, "lease_ms = 60000\n") as cluster:
+        agents = [agent_pid(cluster, node) for node in range(5)]
+        cluster.keyspan("drain", "--node", 4)
+        eventually(lambda: is_dead(agents[4]))
+        cluster.drill("cut", 3, "--one-way")
+        cluster.drill("restart", 4)
+        eventually(lambda: cluster.ask_agent(4, "status")["serving"])
+        agents.append(agent_pid(cluster, 4))
+        assert "no answer came from node3;" in cluster.keyspan("shutdown", "--node", 4, check=False).stderr
         assert comes_true(lambda: all(map(is_dead, agents)), PATIENCE)
 
 

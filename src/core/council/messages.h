@@ -260,6 +260,15 @@ struct Present {
   KS_FIELDS(node, refusal)
 };
 
+// From the node on which an operator shuts the cluster down, to a member that has not confirmed that. It
+// names one agent process, so a late copy cannot end the next at that address.
+struct ShutdownOrder {
+  NodeId to = kNoNode;
+  bool is_saved = false;
+
+  KS_FIELDS(to, is_saved)
+};
+
 // From a node to each voter, and back: see Hailer.
 struct Hail {
   bool is_answer = false;
@@ -277,9 +286,9 @@ struct Relayed {
   KS_FIELDS(from, to, hears_directly, message)
 };
 
-using Message =
-    std::variant<VoteRequest, VoteReply, Append, AppendReply, Hello, Answer, Redirect, Beat, Requests,
-                 MapNews, SurvivingMap, Force, Relayed, RelayedRenewal, Renewals, Grants, RelayedAnswer,
-                 Sounding, Knock, Reach, Found, Unfounded, RollCall, Present, Obstacle, Hail, AppendPiece>;
+using Message = std::variant<VoteRequest, VoteReply, Append, AppendReply, Hello, Answer, Redirect, Beat,
+                             Requests, MapNews, SurvivingMap, Force, Relayed, RelayedRenewal, Renewals,
+                             Grants, RelayedAnswer, Sounding, Knock, Reach, Found, Unfounded, RollCall,
+                             Present, Obstacle, Hail, AppendPiece, ShutdownOrder>;
 
 }  // namespace keyspan::council

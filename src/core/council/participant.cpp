@@ -38,6 +38,7 @@ class Participant::Impl {
                  AwakeClock(clock),
                  Post(identity.address, clock, network),
                  std::mt19937_64(seed)},
+        listener_(listener),
         raft_(context_, storage),
         lease_client_(context_, listener),
         lease_relay_(context_, lease_client_.map()) {
@@ -56,6 +57,10 @@ class Participant::Impl {
   void tick() {
     context_.clock.advance();
     settle();
+  }
+
+  void order_shutdown(const ShutdownOrder& order) {
+    if (const Member* member = lease_client_.map().find(order.to)) context_.post.send(member->address, order);
   }
 
   Time next_deadline() const {
@@ -157,6 +162,9 @@ class Participant::Impl {
                    },
                    [&](const Present& present) { lease_client_.outsiders().receive(from, present); },
                    [&](const Obstacle& obstacle) { hear(obstacle); },
+                   [&](const ShutdownOrder& order) {
+                     if (order.to == context_.self.node) listener_.on_shutdown_ordered(order.is_saved);
+                   },
                    [](const Relayed&) {},
                },
                message);
@@ -285,6 +293,7 @@ class Participant::Impl {
   }
 
   Context context_;
+  Listener& listener_;
   Raft raft_;
   Ledger ledger_;
   std::optional<Leader> leader_;
@@ -343,6 +352,7 @@ void Participant::note_stop() { impl_->lease_client().note_stop(); }
 void Participant::call_roll() { impl_->lease_client().outsiders().call_roll(); }
 std::vector<Address> Participant::outsiders() const { return impl_->lease_client().outsiders().present(); }
 void Participant::note_shard_answer() { impl_->lease_client().note_shard_answer(); }
+void Participant::order_shutdown(NodeId node, bool is_saved) { impl_->order_shutdown({node, is_saved}); }
 void Participant::force_recovery(bool even_in_a_minority) { impl_->force_recovery(even_in_a_minority); }
 
 void Participant::activate(ShardId shard, Epoch epoch) {

@@ -54,6 +54,9 @@ class Listener {
   // The node is out of the map for good: it drained, or was forgotten or replaced, or its cluster was
   // founded anew. Its shard copies are void, and only a new agent (a new NodeId) can join.
   virtual void on_removed(const std::string& reason, bool drained) = 0;
+
+  // From another node's Participant::order_shutdown.
+  virtual void on_shutdown_ordered(bool /*is_saved*/) {}
 };
 
 inline constexpr char kUnfounded[] =
@@ -146,6 +149,9 @@ class Participant {
   // The cluster is new. For a few seconds, the configured machines may found it if all their logs are blank.
   // Sent once.
   void found();
+
+  // Sent once, to a member. Unlike a peer message, it needs no answer to an earlier datagram to get there.
+  void order_shutdown(NodeId node, bool is_saved);
 
   // The voters and members that do not answer are gone: go on without them. A node that is no voter takes it
   // that it is itself cut off if half of the unlisted members are silent, unless told `even_in_a_minority`.

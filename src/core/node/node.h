@@ -45,6 +45,8 @@ class Host {
   // This node can never serve again.
   virtual void on_removed(const std::string& reason, bool drained) = 0;
 
+  virtual void on_shutdown_ordered(bool /*is_saved*/) {}
+
   // From Node::send_peer_message.
   virtual void on_peer_message(NodeId from, const Bytes& peer_message) = 0;
 };
@@ -120,6 +122,7 @@ class Node final : public NetworkListener,
   void on_expelled(const std::string& reason) override { host_.on_expelled(reason); }
   void on_refused(const std::string& reason) override { host_.on_refused(reason); }
   void on_removed(const std::string& reason, bool drained) override { host_.on_removed(reason, drained); }
+  void on_shutdown_ordered(bool is_saved) override { host_.on_shutdown_ordered(is_saved); }
 
   void on_message(NodeId from, Bytes message) override;
   void on_unreachable(NodeId peer) override { council_.report_unreachable(peer); }

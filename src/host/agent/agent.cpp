@@ -82,6 +82,11 @@ void Agent::stop() {
   check_leaving_at_ = Time::min();
 }
 
+void Agent::on_shutdown_ordered(bool is_saved) {
+  shutdown_.obey();
+  if (is_saved) let_programs_go();  // the holds could keep them back
+}
+
 // Only the end of the incarnation ends the holds, and the council cannot end it within its lease.
 void Agent::shut_down_saved(SnapshotId last_copy, const Broadcast::Reply& reply) {
   const auto holds_last = [this, ended = incarnations_ended_] {

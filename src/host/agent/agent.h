@@ -63,6 +63,7 @@ class Agent final : public os::Task, node::Host {
   // Shuts the cluster down if the holds of this snapshot last, and else throws. The reply's `stayed_still`
   // says whether they lasted until every node had confirmed.
   void shut_down_saved(SnapshotId last_copy, const Broadcast::Reply& reply);
+  void on_shutdown_ordered(bool is_saved) override;
 
   // No call or exit of the killed programs waits for the cluster any longer.
   void let_programs_go();

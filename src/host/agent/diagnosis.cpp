@@ -151,9 +151,8 @@ void Diagnosis::answer(const Json& question, const Reply& reply) {
   if (command == "room") return reply(describe_room(agent_.node(), question.at("leaver")));
   if (command == "who-stays") return reply(agent_.last_copies().answer(question));
   if (command == "shutdown") {
-    const Json confirmation = agent_.shutdown().obey();
-    if (question.at("is_saved")) agent_.let_programs_go();  // the holds could keep them back
-    return reply(confirmation);
+    agent_.on_shutdown_ordered(question.at("is_saved"));
+    return reply({{"id", agent_.node().id()}});
   }
   if (command == "file") return agent_.file_search().answer(question, reply);
   if (command == "orphans") return reply(agent_.orphans().attached_here());

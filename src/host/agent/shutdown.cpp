@@ -40,17 +40,19 @@ void Shutdown::order(Broadcast::Reply reply, bool is_saved) {
   obey();
 }
 
-Broadcast::Json Shutdown::obey() {
-  if (!has_begun()) {
-    spdlog::warn("an operator is shutting the cluster down");
-    ends_at_ = clock_.now() + kLinger;
-    stop_();
-  }
-  return {{"id", node_.id()}};
+void Shutdown::obey() {
+  if (has_begun()) return;
+  spdlog::warn("an operator is shutting the cluster down");
+  ends_at_ = clock_.now() + kLinger;
+  stop_();
 }
 
 bool Shutdown::advance() {
-  if (operators_.empty()) return clock_.now() >= ends_at_;
+  if (operators_.empty()) {
+    // A silent node may still hear. But a link carries nothing until its peer has answered once.
+    for (const NodeId node : silent_) node_.council().order_shutdown(node, is_saved_);
+    return clock_.now() >= ends_at_;
+  }
   if (!std::exchange(asking_, true))
     broadcast_.ask_those(may_answer, {{"command", "shutdown"}, {"user", 0}, {"is_saved", is_saved_}}, kRound,
                          std::bind_front(&Shutdown::on_answers, this));
@@ -62,10 +64,12 @@ void Shutdown::on_answers(const Broadcast::Json& answers) {
   asking_ = false;
   for (const Broadcast::Json& answer : answers) confirmed_.insert(answer.value("id", kNoNode));
   std::vector<std::string> silent;
+  silent_.clear();
   for (const auto& [node, member] : node_.map().members) {
     if (confirmed_.contains(node)) continue;
     if (may_answer(member) && clock_.now() < give_up_at_) return;
     silent.push_back(member.name);
+    silent_.push_back(node);
   }
   std::ranges::sort(silent);
   ends_at_ = clock_.now() + kLinger;  // so it ends last, and the command can wait for it alone

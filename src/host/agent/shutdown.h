@@ -17,12 +17,12 @@ NodeId read_shutdown_note(const std::filesystem::path& data_dir);
 class Shutdown {
  public:
   // `stop` is called once, when this agent hears the order.
-  Shutdown(const node::Node& node, const Clock& clock, Broadcast& broadcast, std::function<void()> stop)
+  Shutdown(node::Node& node, const Clock& clock, Broadcast& broadcast, std::function<void()> stop)
       : node_(node), clock_(clock), broadcast_(broadcast), stop_(std::move(stop)) {}
 
   // Passes an operator's order to every member. The reply names those that did not confirm it.
   void order(Broadcast::Reply reply, bool is_saved = false);
-  Broadcast::Json obey();
+  void obey();
 
   bool has_begun() const { return ends_at_ != kNever; }
 
@@ -32,7 +32,7 @@ class Shutdown {
  private:
   void on_answers(const Broadcast::Json& answers);
 
-  const node::Node& node_;
+  node::Node& node_;
   const Clock& clock_;
   Broadcast& broadcast_;
   const std::function<void()> stop_;
@@ -40,6 +40,7 @@ class Shutdown {
 
   std::vector<Broadcast::Reply> operators_;
   absl::flat_hash_set<NodeId> confirmed_;
+  std::vector<NodeId> silent_;
   bool is_saved_ = false;
   bool asking_ = false;
   Time give_up_at_;
