@@ -85,21 +85,6 @@ bool Seating::can_spare(NodeId node) const {
   return 2 * staying > std::ssize(voters);
 }
 
-std::optional<Voter> Seating::next_to_leave() const {
-  for (const Voter& voter : raft_.log().voters()) {
-    if (fitness_of_voter(voter) == Fitness::Leaving && !is_last_configured(voter)) return voter;
-  }
-  return std::nullopt;
-}
-
-// Whether the voters that work and stay are a quorum once this seat is gone.
-bool Seating::has_quorum_after(const Voter& leaver) const {
-  Voters rest = raft_.log().voters();
-  std::erase(rest, leaver);
-  const auto stays = [&](const Voter& voter) { return fitness_of_voter(voter) > Fitness::Leaving; };
-  return Electorate(rest, rest).reached_by_quorum<bool>(stays, context_.configured);
-}
-
 std::optional<Voter> Seating::best_candidate() const {
   const ClusterMap& map = ledger_.map();
   const Voters& voters = raft_.log().voters();
@@ -162,13 +147,14 @@ void Seating::review() {
   if (std::exchange(learner_, candidate) != candidate) learning_since_ = context_.now();
   raft_.set_learner(candidate);
   if (!candidate) {
-    if (voters.size() > kFewestForRecovery) {
-      if (worst_fitness == Fitness::Leaving) return unseat(worst);
-      // A dead voter may come back, so it keeps its seat, unless a stop would then leave no quorum. Neither
-      // step can stall the council: the first leaves a working quorum, and the second takes no working vote.
-      if (const std::optional<Voter> leaver = next_to_leave(); leaver && worst_fitness == Fitness::Dead)
-        return unseat(has_quorum_after(*leaver) ? *leaver : worst);
-    }
+    // A dead voter may come back, so it keeps its seat, unless another is leaving. Then it goes first: that
+    // takes no working vote, and the voters that are left bear the most faults.
+    const auto leaves = [&](const Voter& voter) {
+      return fitness_of_voter(voter) == Fitness::Leaving && !is_last_configured(voter);
+    };
+    if (voters.size() > kFewestForRecovery && worst_fitness != Fitness::Ailing &&
+        std::ranges::any_of(voters, leaves))
+      return unseat(worst);
     const Voter self{context_.self.node, context_.self.address};
     if (fitness(self.node, self.address) == Fitness::Leaving && can_spare(self.node)) unseat(self);
     return;

@@ -36,8 +36,6 @@ class Seating {
   bool is_last_configured(const Voter& voter) const;
   bool keeps_retirement(const Voter& voter) const;
   bool may_be_recovering(const Voter& voter) const;
-  bool has_quorum_after(const Voter& leaver) const;
-  std::optional<Voter> next_to_leave() const;
   std::optional<Voter> best_candidate() const;
   void seat(const Voter& candidate);
   void unseat(const Voter& voter);

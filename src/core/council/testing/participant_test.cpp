@@ -525,6 +525,10 @@ TEST_P(Council, StopsLeaveTwoNodesServingThoughVotersHaveCrashed) {
     expect_service_after(boot({.nodes = static_cast<int>(ends.size()) + 2, .voters = 5}), ends);
 }
 
+TEST_P(Council, AStopBesideADeadVoterLeavesACouncilThatBearsAnotherCrash) {
+  expect_service_after(boot({.nodes = 5, .voters = 5}), "csc");
+}
+
 TEST_P(Council, StopsLeaveTwoOfThreeCopiesThoughANodeIsExpelled) {
   expect_service_after(boot({.nodes = 4, .settings = {.copies = 3, .object_shards = 16, .page_shards = 32}}),
                        "cs");
