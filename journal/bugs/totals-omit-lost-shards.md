@@ -10,3 +10,7 @@
 **Test.** `test_the_totals_give_eio_and_the_limits_still_answer` in `known.sites`. Without the fix all three calls succeeded.
 
 **Cost.** Until `keyspan recover accept-loss`, `ipcrm --all` fails too. It and `ipcs -u` say "kernel not configured" for any error. `ipcs`, `ipcs -l` and `ipcrm` with an id work as before.
+
+**The message.** `ipcs -u` gave that wrong reason with status 0 and nothing on standard error, and the new test no longer ran it. The shim now says why whenever one of the three calls gives EIO. `test_the_totals_of_ipcs_say_that_they_are_not_whole` asks for that line.
+
+**Page shards.** By the code, `SHM_INFO` still answers if only page shards are lost. Its counts of segments and pages are then whole, and `shm_rss` leaves out the lost pages, which are in no memory. That state was not staged. After `accept-loss`, `ipcs -um` showed 11,008 resident pages of 16,384.

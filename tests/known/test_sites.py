@@ -227,6 +227,21 @@ def grow(folder, rewrites):
         assert cluster.run(0, [BIN / "memory_hog", "fill", 2, more, 1]).stdout.split()[1] == "ok"
 
 
+@known("full-snapshot-does-not-restore", is_race=True)
+def test_a_queue_that_took_all_the_room_beside_a_quota_is_restored(tmp_path):
+    (tmp_path / "small.toml").write_text("memory_mb = 300\n")
+    for site in open_site(4, "--config", tmp_path / "small.toml"):
+        await_rest(site.cluster, 4)
+        site.space("create", "a", "--limit", "msgmax=1M,msgmnb=400M")
+        site.space("create", "b", "--memory", "100M")
+        site.perl("a", 0, "1 while msgsnd(msgget(1, 01600), pack('q', 1) . 'x' x 1e6, 04000)")
+        site.cluster.keyspan("shutdown", "--save", tmp_path / "all")
+    for site in open_site(4, "--config", tmp_path / "small.toml"):
+        await_rest(site.cluster, 4)
+        restored = site.space("restore", tmp_path / "all", check=False)
+    assert restored.stderr == ""
+
+
 class TestLostShards:
     @pytest.fixture(scope="class")
     def cluster(self):
@@ -242,6 +257,10 @@ class TestLostShards:
 
     def test_the_list_of_spaces_says_that_it_leaves_them_out(self, cluster):
         assert "lost" in cluster.keyspan("space", "list", "--node", 0, check=False).stderr
+
+    @pytest.mark.parametrize("option", ["-us", "-uq", "-um"])
+    def test_the_totals_of_ipcs_say_that_they_are_not_whole(self, cluster, option):
+        assert "a shard is lost" in cluster.run(0, ["ipcs", option]).stderr
 
     @pytest.mark.parametrize(("call", "totals"), [("semctl(0, 0,", 19), ("msgctl(0,", 12), ("shmctl(0,", 14)], ids=["sem", "msg", "shm"])
     def test_the_totals_give_eio_and_the_limits_still_answer(self, cluster, call, totals):

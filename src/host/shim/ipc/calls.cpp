@@ -93,6 +93,13 @@ long get(SystemCall call, const Visit* visit) {
   return id;
 }
 
+bool asks_for_totals(const SystemCall& call) {
+  const auto is = [&](long number, size_t place, int command) {
+    return call.number == number && static_cast<int32_t>(call.arguments[place]) == command;
+  };
+  return is(SYS_semctl, 2, SEM_INFO) || is(SYS_msgctl, 1, MSG_INFO) || is(SYS_shmctl, 1, SHM_INFO);
+}
+
 }  // namespace
 
 long perform(const SystemCall& call, const Visit* visit) {
@@ -100,7 +107,11 @@ long perform(const SystemCall& call, const Visit* visit) {
     return get(call, visit);
   if (const std::optional<long> result = lock_within_limit(call)) return *result;
   Exchange exchange(Need::Essential, intent_of(call), visit);
-  return exchange_call(exchange, call);
+  const long result = exchange_call(exchange, call);
+  // For any error here, `ipcs` and `ipcrm` say "kernel not configured".
+  if (result == -EIO && asks_for_totals(call))
+    warn("the totals are unknown while a shard is lost; see `keyspan status`");
+  return result;
 }
 
 long submit(const SystemCall& call) {
