@@ -1,7 +1,10 @@
 """An agent that hangs ends, and one that is behind with the map does not answer from it."""
 
 import os
+import socket
+import socketserver
 import subprocess
+import threading
 
 from localcluster import LocalCluster
 from support import *
@@ -37,3 +40,19 @@ def test_a_node_that_has_not_heard_of_another_does_not_call_its_processes_dead(f
         cluster.drill("heal")
         assert watcher.communicate(timeout=PATIENCE)[0] == "alive\nnone\n"
         grower.wait(PATIENCE)
+
+
+def test_the_status_works_with_an_agent_that_predates_an_upgrade(folder):
+    class OldAgent(socketserver.StreamRequestHandler):
+        def handle(self):
+            with socket.socket(socket.AF_UNIX) as agent:
+                agent.connect(str(cluster.directory / "node0/run" / Path(self.server.server_address).name))
+                agent.sendall(self.rfile.readline())
+                self.wfile.write(agent.makefile("rb").readline().replace(b"saves_for_shutdown", b"unknown"))
+
+    with LocalCluster(1) as cluster, contextlib.ExitStack() as stack:
+        for name in ("admin.sock", "users.sock"):
+            server = stack.enter_context(socketserver.UnixStreamServer(str(folder / name), OldAgent))
+            threading.Thread(target=server.serve_forever).start()
+            stack.callback(server.shutdown)
+        assert "Nodes: 1 of 1 up" in keyspan("status", "--run-dir", folder).stdout

@@ -1,6 +1,7 @@
 """Snapshots beside malformed requests, awkward folders and nodes that fail."""
 
 import contextlib
+import ctypes
 import json
 import os
 import random
@@ -13,7 +14,8 @@ from pathlib import Path
 
 import pytest
 from localcluster import eventually
-from support import PIPES, read_line
+from support import PIPES, comes_true, read_line
+from test_known_issues import known
 from test_snapshots import MAIN, refusal
 from test_spaces import ADA, BOB, MAKE, open_site
 
@@ -27,11 +29,13 @@ MOUNT = """
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/stat.h>
+#include <unistd.h>
 int flock(int file, int how) { return errno = ENOLCK, -1; }
 int fsync(int file) {
   static int stops;
   struct stat status;
-  return fstat(file, &status) == 0 && S_ISREG(status.st_mode) && !stops++ ? raise(SIGSTOP) : 0;
+  if (fstat(file, &status) == 0 && S_ISREG(status.st_mode) && !stops++) raise(SIGSTOP);
+  return stops && getenv("SYNC_HANGS") ? pause() : 0;
 }
 int rename(const char* from, const char* to) {
   return renameat(AT_FDCWD, from, AT_FDCWD, to) != 0 ? -1 : getenv("RENAME_LIES") ? errno = EIO, -1 : 0;
@@ -243,10 +247,23 @@ def test_the_status_names_a_saving_shutdown_that_has_stalled(stopped, tmp_path):
         assert finish(shutdown) == 0
 
 
-def test_jobs_go_on_beside_a_saving_shutdown_that_stays_stopped(stopped, tmp_path):
+@known("hung-disk-pauses-jobs")
+def test_jobs_go_on_beside_a_saving_shutdown_whose_disk_hangs(stopped, tmp_path):
+    for site in open_site(3):
+        stopped(site.words("shutdown", 2, "--save", tmp_path / "all"), SYNC_HANGS="1").send_signal(signal.SIGCONT)
+        job = site.cluster.start(0, ["perl", "-e", MAKE])
+        goes_on = comes_true(lambda: job.poll() == 0, 40)
+    assert goes_on
+
+
+@pytest.mark.parametrize("is_traced", [False, True], ids=["plain", "traced"])
+def test_jobs_go_on_beside_a_saving_shutdown_that_stays_stopped(stopped, tmp_path, is_traced):
+    ptrace, seize, detach = ctypes.CDLL(None).ptrace, 0x4206, 17
     for site in open_site(3):
         shutdown = stopped(site.words("shutdown", 2, "--save", tmp_path / "all"))
+        assert not is_traced or ptrace(seize, shutdown.pid, None, None) == 0
         assert site.cluster.start(0, ["perl", "-e", MAKE]).wait(90) == 0
+        assert not is_traced or ptrace(detach, shutdown.pid, None, None) == 0
         assert "paused" not in site.cluster.keyspan("status", "--node", 2).stdout
         assert finish(shutdown) == 1
         assert "nothing has been stopped" in shutdown.stderr.read()

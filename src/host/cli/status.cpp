@@ -61,8 +61,9 @@ void print(const Json& status) {
     fmt::print("{} shards have all their copies in one domain, until the others have more machines or room\n",
                exposed);
   for (const Json& name : status.at("saving_on")) {
-    fmt::print("Jobs are paused by `keyspan shutdown --save` on {}; end that command to let them go on\n",
-               printable(name));
+    fmt::print(
+        "Jobs are being paused by `keyspan shutdown --save` on {}; end that command to let them go on\n",
+        printable(name));
   }
   fmt::print("\n");
   Table table({"NODE", "ADDRESS", "STATE", "COUNCIL", "HOMES", "COPIES", "MB", "PIDS", "DOMAIN"});
@@ -95,7 +96,7 @@ void show_status(const Options& options) {
   status["memory"] = memory_of(roll_call);
   status["saving_on"] = Json::array();
   for (const auto& [name, activity] : roll_call.items()) {
-    if (activity.at("saves_for_shutdown")) status["saving_on"].push_back(name);
+    if (activity.value("saves_for_shutdown", false)) status["saving_on"].push_back(name);
   }
   status["pages"] = ask_pages(agent, patience_for_pages(status));
   if (!options.target.cluster_dir.empty())

@@ -87,7 +87,7 @@ std::optional<Status> status(pid_t tid) {
                 .fs_uid = uids[3],
                 .fs_gid = gids[3],
                 .groups = numbers<uint32_t>(field("\nGroups:")),
-                .stopped = !field("\nState:\tT").empty()};
+                .stopped = !field("\nState:\tT").empty() || !field("\nState:\tt").empty()};
   if (!absl::SimpleAtoi(field("\nPPid:"), &status.host_parent) ||
       !absl::SimpleAtoi(field("\nThreads:"), &status.threads) ||
       !absl::SimpleHexAtoi(field("\nShdPnd:"), &status.pending_signals) ||
