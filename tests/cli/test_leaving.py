@@ -26,6 +26,11 @@ def agent_pid(cluster, node):
     return cluster.ask_agent(node, "status")["agent_pid"]
 
 
+def has_begun_to_drain(cluster, node):
+    """The status says so only for a moment if the node has no programs."""
+    return "draining: this agent ends" in log(cluster, node)
+
+
 def start_drain(cluster, *arguments):
     words = [BIN / "keyspan", "drain", "--dir", cluster.directory, *arguments]
     return subprocess.Popen([str(word) for word in words], text=True, **PIPES)
@@ -189,7 +194,7 @@ def test_a_stop_waits_while_bytes_move_and_fails_when_none_do(folder):
     def behind_a_stuck_drain():
         with two_large_queues(folder / "queue") as cluster:
             stuck = start_drain(cluster, "--node", 3, "--shards-only")
-            eventually(lambda: members(cluster)[3]["state"] == "draining")
+            eventually(lambda: has_begun_to_drain(cluster, 3))
             stops = [start_drain(cluster, "--node", node, "--shards-only") for node in (0, 1)]
             assert "shards are not moving" in stuck.communicate(timeout=2 * PATIENCE)[1]
             assert not comes_true(lambda: all(each.poll() is not None for each in stops), 8), "both holders of a queue go"

@@ -3,7 +3,7 @@
 import signal
 
 from support import *
-from test_leaving import agent_pid, attach, await_rest
+from test_leaving import agent_pid, attach, await_rest, has_begun_to_drain
 from test_membership import RECEIVE, SEND
 
 # For how long a stop tries when nothing moves.
@@ -54,16 +54,12 @@ def test_a_lone_member_stays_for_an_agent_that_waits_to_join(folder):
 def test_a_signalled_voter_waits_for_its_turn_behind_a_stop_that_finds_no_room(folder):
     pages = 72_000
     with configured(folder, 6, "memory_mb = 300\npages.cache_mb = 16") as cluster:
-
-        def state_of(node):
-            return next(each["state"] for each in cluster.ask_agent(5, "status")["nodes"] if each["name"] == f"node{node}")
-
         cluster.run(5, [*PERL, f"{attach(pages)} memwrite($at, 'x' x 4096, $_ * 4096, 4096) for 0..{pages - 1}"])
         stop_in_order(cluster, [1, 2])
         with subprocess.Popen([BIN / "keyspan", "drain", "--dir", cluster.directory, "--node", "4", "--shards-only"]) as stuck:
-            eventually(lambda: state_of(4) == "draining")
+            eventually(lambda: has_begun_to_drain(cluster, 4))
             last = agent_pid(cluster, 0)
             os.kill(last, signal.SIGTERM)
             assert stuck.wait(3 * PATIENCE) == 1
-        eventually(lambda: is_dead(last) or state_of(0) == "draining", 3 * PATIENCE)
+        eventually(lambda: is_dead(last) or has_begun_to_drain(cluster, 0), 3 * PATIENCE)
         assert not is_dead(last)
