@@ -935,3 +935,8 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A child that shares memory overflowed a small stack](bugs/early-sibling-overflows-stack.md)
 - [One job's rewritten pages took another's quota](bugs/neighbours-rewrites-take-quota.md)
 - [An earlier job's layout cost a later job its quota](bugs/earlier-job-skews-quota.md)
+- [A shutdown missed a node that could hear, but had never answered](bugs/shutdown-can-leave-agent.md)
+- [Beside a dead voter, a drain gave up a vote that the council needed](bugs/drain-gives-up-needed-vote.md)
+- [Two tests of stops looked for a state that lasts 20 ms](bugs/tests-miss-draining-state.md)
+- [A saving shutdown whose disk hangs keeps every job paused](bugs/hung-disk-pauses-jobs.md)
+- [A snapshot of a full cluster did not fit the same cluster](bugs/full-snapshot-does-not-restore.md)
