@@ -929,7 +929,6 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [Repeated SIGCONTs starved a spread worker's writes](bugs/spread-sigcont-starves-writes.md)
 - [A stopped spread worker kept a segment's page](bugs/spread-stopped-reader-pins-page.md)
 - [A slow `sem_unlink` removed the link of the name's next semaphore](bugs/unlink-removes-successors-link.md)
-- [A shutdown beside a suspected node left an agent running](bugs/shutdown-can-leave-agent.md)
 - [The test of `getppid` and signals raced its own thread](bugs/getppid-test-raced-its-own-thread.md)
 - [Tests that failed by chance before 0.7.0](bugs/tests-that-failed-by-chance.md)
 - [A child that shares memory overflowed a small stack](bugs/early-sibling-overflows-stack.md)
