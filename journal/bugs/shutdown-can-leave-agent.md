@@ -11,4 +11,7 @@ A build that logged each meeting showed this: in 48 runs, node3 was left in all 
 
 **Tests.** `test_a_shutdown_reaches_a_node_that_hears_but_has_never_answered` starts the operator's agent after the cut. It failed 3 times of 3 without the fix. The first test is unchanged, and is no longer expected to fail.
 
+**A second cause, in the tests.** With the fix, the new test still failed 3 times of 20 on a very busy machine. That looked like a hang in an agent's exit. But in all three runs that we then caught, the pid had passed to another cluster's process or thread: the machine had only 32,768, and these tests look 10 s after most agents end.
+The tests now keep an agent's start time with its pid. We cannot tell which of the two causes the first failure had.
+
 **Cost.** One more kind of council message, in the same new protocol version. An expelled node that can hear now ends too, though the command still names it.

@@ -48,8 +48,20 @@ def state(pid):
         return None
 
 
+def start_time(pid):
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[19]
+
+
+class Pid(int):
+    """One that is_dead can tell from a later process with its number. A busy machine reuses them in seconds."""
+
+    def __init__(self, pid):
+        self.started = start_time(pid)
+
+
 def is_dead(pid):
-    return state(pid) in (None, "Z", "X")
+    return state(pid) in (None, "Z", "X") or (isinstance(pid, Pid) and start_time(pid) != pid.started)
 
 
 def runs_no_further(pid):

@@ -23,7 +23,7 @@ def member(cluster, ip):
 
 
 def agent_pid(cluster, node):
-    return cluster.ask_agent(node, "status")["agent_pid"]
+    return Pid(cluster.ask_agent(node, "status")["agent_pid"])
 
 
 def has_begun_to_drain(cluster, node):

@@ -98,12 +98,13 @@ def test_a_disk_of_unknown_format_is_refused_and_kept():
 
 
 def stop_as_the_unit_does(cluster, nodes):
-    agents = cluster.status()["local"]
+    local = cluster.status()["local"]
+    agents = {node: Pid(local[node]["agent_pid"]) for node in nodes}
     script = '"$0" drain --dir "$1" --node $2 --shards-only; kill $3'
-    stops = [subprocess.Popen(["sh", "-c", script, BIN / "keyspan", cluster.directory, str(node), str(agents[node]["agent_pid"])]) for node in nodes]
+    stops = [subprocess.Popen(["sh", "-c", script, BIN / "keyspan", cluster.directory, str(node), str(agents[node])]) for node in nodes]
     for each in stops:
         each.wait(3 * PATIENCE)
-    eventually(lambda: all(is_dead(agents[node]["agent_pid"]) for node in nodes))
+    eventually(lambda: all(map(is_dead, agents.values())))
 
 
 def test_most_nodes_can_stop_at_once_and_then_all_of_them():
