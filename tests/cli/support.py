@@ -1,4 +1,5 @@
 import contextlib
+import math
 import os
 import select
 import subprocess
@@ -174,9 +175,27 @@ class LoneNode(Machines):
 PERL = ["perl", "-MIPC::SysV=IPC_CREAT,shmat,memread,memwrite", "-e"]
 
 
-def configured(folder, nodes, text, *options):
+class PairedCluster(LocalCluster):
+    """Four or five nodes, every two of which share a shard, for a test that looks for a certain chain.
+
+    Two nodes that miss the first layout together may share theirs only with each other. Such a start is repeated.
+    """
+
+    def _up(self):
+        for _ in range(10):
+            super()._up()
+            self.run(0, ["perl", "-e", "msgget($_, 01600) // die for 1..300"])
+            pairs = {frozenset(each["chain"]) for each in self.ask_agent(0, "objects")["objects"]}
+            self.run(0, ["perl", "-e", "msgctl(msgget($_, 0), 0, 0) or die for 1..300"])
+            if sum(len(pair) == 2 for pair in pairs) == math.comb(self.nodes, 2):
+                return
+            self._cleanup.close()
+        raise TimeoutError("no start paired every two nodes")
+
+
+def configured(folder, nodes, text, *options, kind=LocalCluster):
     (folder / "settings.toml").write_text(text)
-    return LocalCluster(nodes, ["--config", folder / "settings.toml", *options])
+    return kind(nodes, ["--config", folder / "settings.toml", *options])
 
 
 def log(cluster, node):

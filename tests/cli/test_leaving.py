@@ -70,7 +70,7 @@ def large_queue_on_nodes_3_and_4(cluster, megabytes):
 @contextlib.contextmanager
 def two_large_queues(folder):
     """Four nodes, none of which has room for both."""
-    with configured(folder, 4, "memory_mb = 256\nlimits.msgmax = 1048576\nlimits.msgmnb = 100000000") as cluster:
+    with configured(folder, 4, "memory_mb = 256\nlimits.msgmax = 1048576\nlimits.msgmnb = 100000000", kind=PairedCluster) as cluster:
         await_rest(cluster, 4)
         cluster.run(0, [*PERL, "msgget($_, IPC_CREAT | 0600) for 1..300"])
         for holders in ({"node0", "node1"}, {"node2", "node3"}):
@@ -156,7 +156,7 @@ def test_a_stop_waits_while_bytes_move_and_fails_when_none_do(folder):
     """Each part takes longer than the 30 s of patience, so they run side by side."""
 
     def slow_shard():
-        with configured(folder / "shard", 5, "limits.msgmax = 1048576\nlimits.msgmnb = 100000000") as cluster:
+        with configured(folder / "shard", 5, "limits.msgmax = 1048576\nlimits.msgmnb = 100000000", kind=PairedCluster) as cluster:
             queue = large_queue_on_nodes_3_and_4(cluster, 20)
             agents = [agent_pid(cluster, node) for node in (3, 4)]
             throttle(cluster, {3: 8000, 4: 8000})
@@ -259,7 +259,7 @@ def test_a_stop_of_every_machine_is_a_reboot_though_one_could_not_drain(folder):
     def lost():
         return cluster.ask_agent(0, "status")["shards"]["lost"]
 
-    with configured(folder, 5, "limits.msgmax = 1048576\nlimits.msgmnb = 100000000") as cluster:
+    with configured(folder, 5, "limits.msgmax = 1048576\nlimits.msgmnb = 100000000", kind=PairedCluster) as cluster:
         await_rest(cluster, 5)
         large_queue_on_nodes_3_and_4(cluster, 20)
         last, others = agent_pid(cluster, 3), (0, 1, 2, 4)
@@ -310,7 +310,7 @@ def test_what_fits_without_a_rack_fits_when_one_of_its_machines_is_back(folder):
 
 
 def test_an_agent_that_is_signalled_first_finishes_copying_what_only_it_has(folder):
-    with configured(folder, 5, "limits.msgmax = 1048576\nlimits.msgmnb = 100000000") as cluster:
+    with configured(folder, 5, "limits.msgmax = 1048576\nlimits.msgmnb = 100000000", kind=PairedCluster) as cluster:
         queue = large_queue_on_nodes_3_and_4(cluster, 4)
         agent = agent_pid(cluster, 3)
         throttle(cluster, {3: 8000})

@@ -5,7 +5,7 @@ import itertools
 import signal
 
 import pytest
-from localcluster import LocalCluster
+from support import PairedCluster
 from test_ends import Puppet
 
 NODE, FAR, NEAR = 0, (3, 4), 1
@@ -35,7 +35,7 @@ def silenced(cluster):
 
 @pytest.mark.parametrize("leaves", ["nothing", "a lock", "a call", "an attachment"])
 def test_an_end_whose_home_is_silent(leaves, tmp_path):
-    with LocalCluster(5) as cluster:
+    with PairedCluster(5) as cluster:
         victim, bystander, witness, other = (Puppet(cluster, node, tmp_path) for node in (NODE, NODE, NODE, NEAR))
         bystander.link.settimeout(10)
         kind = "shmget({}, 4096" if leaves == "an attachment" else "semget({}, 1"

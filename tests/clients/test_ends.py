@@ -20,7 +20,7 @@ from pathlib import Path
 
 import pytest
 from localcluster import BareKernel, LocalCluster, eventually
-from support import log, runs_no_further
+from support import PairedCluster, log, runs_no_further
 
 VICTIM, OBSERVER = 3, 0
 KEYS = itertools.count(1)
@@ -199,7 +199,7 @@ class World:
 def machines(request, tmp_path_factory):
     config = tmp_path_factory.mktemp("machines") / "config.toml"
     config.write_text("lease_ms = 10000\n" if request.param == "long lease" else "")
-    with BareKernel(4) if request.param == "kernel" else LocalCluster(4, ["--config", config]) as made:
+    with BareKernel(4) if request.param == "kernel" else PairedCluster(4, ["--config", config]) as made:
         yield made
 
 
@@ -690,7 +690,7 @@ def test_a_receiver_that_was_passed_over_takes_the_lowest_type(world):
 
 def test_a_death_in_a_call_at_a_silent_home_holds_up_no_other_set(tmp_path):
     (tmp_path / "config.toml").write_text("lease_ms = 60000\n")
-    with LocalCluster(4, ["--config", tmp_path / "config.toml"]) as cluster:
+    with PairedCluster(4, ["--config", tmp_path / "config.toml"]) as cluster:
         world = World(cluster, tmp_path)
         lock, far = (world.make("libc.semget({key}, 1, 0o1600)", apart) for apart in [(2, 3), (0, 1)])
         holder, neighbour = world.spawn(1), world.spawn(1)

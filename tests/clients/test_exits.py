@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 from localcluster import BIN, LocalCluster, eventually, run_checked
-from support import PIPES, comes_true, program_of, read_line
+from support import PIPES, PairedCluster, comes_true, program_of, read_line
 from test_ends import HOLD, VICTIM, WHY_IT_WAITS, Puppet, World, world  # noqa: F401 (a fixture)
 
 CLIENTS = BIN.parent / "tests/clients"
@@ -263,7 +263,7 @@ def test_two_ends_on_two_nodes_keep_their_order(world):
 
 def test_an_undo_at_a_silent_home_holds_up_no_other_set(tmp_path):
     (tmp_path / "config.toml").write_text("lease_ms = 60000\n")
-    with LocalCluster(4, ["--config", tmp_path / "config.toml"]) as cluster:
+    with PairedCluster(4, ["--config", tmp_path / "config.toml"]) as cluster:
         world = World(cluster, tmp_path)
         lock, far = (world.make(SET, apart) for apart in [(2, 3), (0, 1)])
         holder, neighbour = world.spawn(1), world.spawn(1)

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from localcluster import BIN, BareKernel, LocalCluster, eventually, run_checked
-from support import program_of, state
+from support import PairedCluster, program_of, state
 from test_ends import OBSERVER, VICTIM, Puppet, World, machines, taking, world  # noqa: F401 (fixtures)
 
 HELD = BIN.parent / "tests/clients/held"
@@ -270,7 +270,7 @@ def test_a_caller_ends_without_an_answer_when_its_agent_is_lost(tmp_path):
 
 
 def test_no_write_of_a_message_outlasts_its_nodes_expulsion(tmp_path):
-    with LocalCluster(4) as cluster:
+    with PairedCluster(4) as cluster:
         world = World(cluster, tmp_path)
         queue, attach = world.make("libc.msgget({key}, 0o1600)", apart=(2, VICTIM)), f"libc.shmat({world.segment()}, None, 0)"
         world.spawn(2)(f"ctypes.memset({attach}, 1, 1), msgsnd({queue})")

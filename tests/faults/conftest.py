@@ -149,12 +149,12 @@ def make_cluster(request, tmp_path):
     """Keeps the logs and records of a failed test in build/faults."""
     clusters = []
 
-    def make(nodes=5, config=""):
+    def make(nodes=5, config="", kind=LocalCluster):
         if config != ALL_DEFAULTS and "lost_wait_ms" not in config:
             # A short wait, so that accesses both outlast some losses and end in SIGBUS.
             config += ("" if "[pages]" in config else "\n[pages]\n") + "lost_wait_ms = 1000\n"
         (tmp_path / "config.toml").write_text(config)
-        clusters.append(stack.enter_context(LocalCluster(nodes, ["--config", tmp_path / "config.toml"])))
+        clusters.append(stack.enter_context(kind(nodes, ["--config", tmp_path / "config.toml"])))
         if WEATHER:
             stack.enter_context(Weather(clusters[-1], *WEATHER))
         return clusters[-1]

@@ -6,6 +6,7 @@ import time
 
 import pytest
 from recording import run_checked
+from support import PairedCluster
 from weather import inside
 
 RULES = {
@@ -55,7 +56,7 @@ while info[0]:
 
 def test_msg_info_counts_the_queues_of_one_moment(make_cluster):
     """Node 0 counts, and reaches node 2 late. Meanwhile node 1 gains a queue, and then node 2 loses one."""
-    cluster = make_cluster(nodes=4)
+    cluster = make_cluster(nodes=4, kind=PairedCluster)
     cluster.run(1, ["perl", "-e", "msgget $_, 01600 for 1..200"])
     queues = [found for found in cluster.ask_agent(0, "objects")["objects"] if "node0" not in found["chain"]]
     keys = [next(str(found["key"]) for found in queues if found["chain"][0] == head) for head in ("node2", "node1")]

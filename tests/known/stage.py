@@ -6,7 +6,7 @@ import select
 import sys
 
 import pytest
-from localcluster import BIN
+from localcluster import BIN, LocalCluster
 from support import configured
 from test_ends import KEYS, OBSERVER, World
 
@@ -32,9 +32,9 @@ class Stage(World):
 
 
 @contextlib.contextmanager
-def stage(folder, nodes=4, settings=LONG_LEASE):
+def stage(folder, nodes=4, settings=LONG_LEASE, kind=LocalCluster):
     """A cluster for one test, with an observer on node 0 and a victim on node 3."""
-    with configured(folder, nodes, settings) as cluster:
+    with configured(folder, nodes, settings, kind=kind) as cluster:
         try:
             yield Stage(cluster, folder)
         finally:

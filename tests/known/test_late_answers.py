@@ -9,7 +9,7 @@ import time
 import pytest
 from localcluster import BIN, LocalCluster, eventually
 from stage import PROGRAMS, Stage, answers, heavy, stage
-from support import comes_true, configured
+from support import PairedCluster, comes_true, configured
 from test_ends import VICTIM
 from test_overtaken_calls import own_clocks
 
@@ -44,7 +44,7 @@ def test_receivers_keep_their_order_in_a_failover_though_a_clock_is_ahead(tmp_pa
 
 
 def test_a_call_waits_on_a_minority_that_has_both_copies(tmp_path):
-    with stage(tmp_path, nodes=5) as world:
+    with stage(tmp_path, nodes=5, kind=PairedCluster) as world:
         queue = world.queue(lambda chain: set(chain) == {3, 4})
         world.machines.drill("cut", "3,4")
         time.sleep(1)

@@ -5,7 +5,7 @@ import subprocess
 
 from localcluster import BIN, BareKernel, LocalCluster, eventually, run_checked
 from stage import PROGRAMS, PYTHON, answers, stage
-from support import PERL, PIPES, read_line
+from support import PERL, PIPES, PairedCluster, read_line
 from test_ends import VICTIM
 from test_keys import Machines
 from test_known_issues import known
@@ -51,7 +51,7 @@ def test_a_stop_that_ends_during_a_freeze_interrupts_a_semop(tmp_path):
 
 @known("minority-answers-calls", is_race=True)
 def test_a_call_waits_on_a_minority_that_has_just_been_cut_off(tmp_path):
-    with stage(tmp_path, nodes=5) as world:
+    with stage(tmp_path, nodes=5, kind=PairedCluster) as world:
         queue = world.queue(lambda chain: set(chain) == {3, 4})
         world.machines.drill("cut", "3,4")
         world.victim.begin(f"msgsnd({queue})")
