@@ -609,6 +609,8 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [assured-message-changes](bugs/assured-message-changes.md) | One message arrived twice, and another never |
 | [backlog-misses-post](bugs/backlog-misses-post.md) | A call that was shown asleep missed a post |
 | [blocked-tcp-loses-messages](bugs/blocked-tcp-loses-messages.md) | Blocked TCP lost large messages |
+| [blocked-tcp-loses-inbox-message](bugs/blocked-tcp-loses-inbox-message.md) | Receives into segments lost messages on a node with no TCP |
+| [neighbours-crash-loses-message](bugs/neighbours-crash-loses-message.md) | Another node's crash lost a healthy receiver's message |
 | [bounced-readv-risks-pages](bugs/bounced-readv-risks-pages.md) | A read that gave nothing put its buffers at risk |
 | [byte-flag-spoils-proof](bugs/byte-flag-spoils-proof.md) | A proof took the first lap's flag for every lap's |
 | [cancelled-drain-returns](bugs/cancelled-drain-returns.md) | A drain came back after another node had called it off |
@@ -917,10 +919,10 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A spread worker's write to the other end of its input went nowhere](bugs/spread-pipe-other-end-loses-data.md)
 - [A subreaper got status 0 for a spread worker's orphan](bugs/spread-subreaper-gets-false-status.md)
 - [A node that heard only TCP lost a large message](bugs/blocked-udp-loses-messages.md)
-- [Another node's crash lost a healthy receiver's message](bugs/neighbours-crash-loses-message.md)
 - [A sibling that shared memory ended before its pages were saved](bugs/sharer-ends-early.md)
 - [A handler that blocks left a loop's pages at risk](bugs/blocked-handler-risks-pages.md)
 - [Receives into segments lost messages on a node with no TCP](bugs/blocked-tcp-loses-inbox-message.md)
+- [A handler that blocks leaves a loop's pages at risk](bugs/blocked-handler-risks-pages.md)
 - [A receiver that waits for its page holds up its queue](bugs/lost-inbox-stalls-queue.md)
 - [A large read into a partly bad buffer skipped input](bugs/spread-faulting-read-skips.md)
 - [An append after a mapping exceeded a small file's size limit](bugs/spread-mapping-breaks-append.md)

@@ -72,7 +72,6 @@ def test_a_receive_that_waits_for_one_page_holds_up_no_other(stuck):
     assert receiver.poll() is None
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="known issue: neighbours-crash-loses-message")
 def test_a_crash_of_a_node_that_takes_the_buffers_page_loses_no_message(make_cluster):
     cluster = make_cluster(nodes=4, config="[limits]\nmsgmnb = 4000000")
     key, count = queue_apart_from(cluster, 3), 400
@@ -93,11 +92,37 @@ def test_a_crash_of_a_node_that_takes_the_buffers_page_loses_no_message(make_clu
         assert len(lines) == count
 
 
-def test_a_bad_pointer_into_a_segment_drops_its_message_as_on_linux(make_cluster):
+RIVAL = """
+inbox, queue = ctypes.addressof(attach().contents) + {offset}, libc.msgget(100, 0)
+print(flush=True)
+sys.stdin.readline()
+while libc.msgrcv(queue, ctypes.c_void_p(inbox), 8192, {wanted}, 0o4000) > 0: print(flush=True)
+assert ctypes.get_errno() == {ENOMSG}
+"""
+
+
+@pytest.mark.parametrize("types", [1, 6])
+def test_receivers_whose_buffers_share_pages_do_not_wait_for_each_other(make_cluster, types):
+    cluster = make_cluster(nodes=3, config="[limits]\nmsgmnb = 4000000")
+    count = 300  # a deadlock would end only after 10 s
+    cluster.run(0, python(f"attach(0o1000)\nqueue = libc.msgget(100, 0o1600)\n"
+                          f"for i in range({count}): libc.msgsnd(queue, (i % {types} + 1).to_bytes(6008, 'little'), 6000, 0)"))
+    programs = [python(RIVAL.format(offset=i * 1500, wanted=i % types + 1, ENOMSG=errno.ENOMSG)) for i in range(6)]
+    rivals = [cluster.start(i % 3, program, stdin=subprocess.PIPE, stdout=subprocess.PIPE) for i, program in enumerate(programs)]
+    for rival in rivals:
+        rival.stdout.readline()
+    for rival in rivals:
+        rival.stdin.close()
+    assert [rival.wait(timeout=120) for rival in rivals] == [0] * 6
+    assert sum(len(rival.stdout.read()) for rival in rivals) == count
+
+
+@pytest.mark.parametrize("protection", [0, 1], ids=["hidden", "read_only"])
+def test_a_bad_pointer_into_a_segment_drops_its_message_as_on_linux(make_cluster, protection):
     cluster = make_cluster(nodes=3)
     cluster.run(0, python("attach(0o1000), libc.msgget(100, 0o1600)"))
     send(cluster, 100)
-    hidden = "w = attach(); libc.mprotect(w, 4096, 0); print(libc.msgrcv(libc.msgget(100, 0), w, 64, 0, 0), ctypes.get_errno())"
+    hidden = f"w = attach(); libc.mprotect(w, 4096, {protection}); print(libc.msgrcv(libc.msgget(100, 0), w, 64, 0, 0), ctypes.get_errno())"
     assert cluster.run(0, python(hidden)).stdout == f"-1 {errno.EFAULT}\n"
     assert receive(cluster, 100, 0) == -errno.ENOMSG
 
@@ -134,7 +159,6 @@ while libc.msgrcv(queue, inbox, 8000, 0, 0) > 0:
 """
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="known issue: blocked-tcp-loses-inbox-message")
 def test_workers_that_release_lose_no_message_on_a_node_with_no_tcp(make_cluster):
     cluster = make_cluster(nodes=4, config="[limits]\nmsgmnb = 4000000")
     key, count = queue_apart_from(cluster, 3), 60

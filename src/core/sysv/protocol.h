@@ -303,6 +303,13 @@ struct Offer {
   KS_FIELDS(id, firm, counted, assured, message)
 };
 
+// The claim of a receive into a segment came too late, so its node need not keep the buffer's pages.
+struct Lapsed {
+  OfferId offer;
+
+  KS_FIELDS(offer)
+};
+
 // The sleeper may be offered a lock next. Only a node that has just answered gets a firm offer.
 struct AskAlive {
   KS_NO_FIELDS
@@ -411,7 +418,7 @@ struct Crowded {
 struct Notice {
   using Body = std::variant<Done, Offer, AskAlive, NeedPermit, Verdict, Tally, std::vector<ObjectStatus>,
                             Crowded, AskAttachers, Free, Removed, AskRecount, Sweep, Remind, Reminder,
-                            SpaceConfig, NeedMemory, MemoryLoan, Expired, LoanNotice, Asleep>;
+                            SpaceConfig, NeedMemory, MemoryLoan, Expired, LoanNotice, Asleep, Lapsed>;
 
   CallId call = 0;
   Body body;

@@ -114,7 +114,8 @@ void Pager::begin(programs::Server& server, sysv::Caller& caller) {
   parts_->wiring.caller = &caller;
   parts_->wiring.programs_are_killed = false;
   server.add_observer(parts_->spaces);
-  server.set_pager(std::bind_front(&AttachServer::handle_call, &parts_->attach_server));
+  server.set_pager(std::bind_front(&AttachServer::handle_call, &parts_->attach_server),
+                   std::bind_front(&Spaces::keep, &parts_->spaces));
 }
 
 void Pager::observe_waits(programs::WaitObserver* observer) { parts_->wiring.waits = observer; }

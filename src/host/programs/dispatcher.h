@@ -47,7 +47,10 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   void set_unlister(Unlister unlister) { unlist_ = std::move(unlister); }
   void set_file_finder(FileFinder finder) { find_file_ = std::move(finder); }
   void set_signal_router(SignalRouter router) { route_signal_ = std::move(router); }
-  void set_pager(PagerCall pager) { ask_pager_ = std::move(pager); }
+  void set_pager(PagerCall pager, BufferKeeper keeper) {
+    ask_pager_ = std::move(pager);
+    keep_buffer_ = std::move(keeper);
+  }
   void set_gate(CallGate gate) { gate_ = std::move(gate); }
   const UsersCallStats& stats() const { return stats_; }
   void observe_waits(WaitObserver* observer);
@@ -95,7 +98,8 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   void withdraw(Thread& thread, Disturbance why);
 
   // In dispatcher_outputs.cpp.
-  bool can_store(sysv::CallId id, size_t bytes) override;
+  bool can_store(sysv::CallId id, size_t bytes, bool assured) override;
+  void on_lapse(sysv::CallId id) override;
   std::shared_ptr<void> begin_transit(sysv::CallId receive, const sysv::Result& result);
   void write_output(Thread& thread, sysv::Result result);
 
@@ -142,6 +146,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   FileFinder find_file_;
   Unlister unlist_;
   PagerCall ask_pager_;
+  BufferKeeper keep_buffer_;
   CallGate gate_;
 
   ThreadTable thread_table_;

@@ -12,16 +12,34 @@ constexpr Duration kLongestCopy = 10s;
 
 constexpr size_t kMostOverflows = 4;
 
+// The time for gathering a buffer's pages doubles with each miss, up to 10 s. A buffer that misses even then
+// cannot be written at all, so it drops its message, as a bad pointer does on Linux.
+constexpr Duration kFirstPatience = 20ms;
+constexpr unsigned kMostMisses = 9;
+constexpr Duration kWhileWanted = 200us;
+
 }  // namespace
 
 // A claimed message is lost if its pages never come, so they come first. Like a store that has faulted, a
-// call that could claim now is bound to write them.
-bool Dispatcher::can_store(sysv::CallId id, size_t bytes) {
+// call that could claim now is bound to write them. The claim that takes the message is that of an assured
+// offer, and the pages are kept from then until the store.
+bool Dispatcher::can_store(sysv::CallId id, size_t bytes, bool assured) {
   if (!into_segments_.contains(id) || !calls_.contains(id)) return true;
   Thread& thread = *calls_.at(id);
   Thread::Call& call = *thread.call;
-  if (std::exchange(call.fetched, 0) >= bytes || !can_claim(id)) return true;
-  if (std::exchange(call.is_fetching, true)) return false;
+  if (!can_claim(id)) return true;
+  if (call.is_fetching) return false;
+  Sealing sealing = Sealing::Missing;
+  if (std::exchange(call.fetched, 0) >= bytes && (call.keep || !assured)) {
+    sealing = assured ? call.keep() : Sealing::Sealed;
+    if (sealing == Sealing::Sealed || (sealing == Sealing::Missing && ++call.misses > kMostMisses))
+      return true;
+  }
+  call.is_fetching = true;
+  call.keep = assured ? keep_buffer_(thread.process.id, thread.process.host_pid, call.ioctl->buffer, bytes,
+                                     kFirstPatience * (1 << call.misses))
+                      : nullptr;
+  const Duration pause = sealing == Sealing::Wanted ? kWhileWanted : Duration();
   const auto done = [this, id, bytes](bool has_pages) {
     if (!calls_.contains(id)) return;
     Thread::Call& waiting = *calls_.at(id)->call;
@@ -30,9 +48,16 @@ bool Dispatcher::can_store(sysv::CallId id, size_t bytes) {
     waiting.has_lost_page = !has_pages;
     has_pages ? caller_.retry_offers(id) : caller_.withdraw(id);
   };
-  copier_.add({thread.payer, OutputCopier::fetch(thread.host_tid, call.ioctl->buffer, bytes),
+  copier_.add({thread.payer, OutputCopier::fetch(thread.host_tid, call.ioctl->buffer, bytes, pause),
                [this, id] { return calls_.contains(id); }, done});
   return false;
+}
+
+void Dispatcher::on_lapse(sysv::CallId id) {
+  if (!calls_.contains(id)) return;
+  Thread::Call& call = *calls_.at(id)->call;
+  call.keep = nullptr;
+  call.misses = 0;
 }
 
 std::shared_ptr<void> Dispatcher::begin_transit(sysv::CallId receive, const sysv::Result& result) {
@@ -50,6 +75,7 @@ void Dispatcher::write_output(Thread& thread, sysv::Result result) {
                              .start = thread.call->start,
                              .ioctl = ioctl,
                              .transit = thread.call->transit,
+                             .keep = thread.call->keep,
                              .woken = thread.call->woken,
                              .woken_at = thread.call->woken_at};
   forget_call(thread);

@@ -3,6 +3,8 @@
 #include <absl/functional/function_ref.h>
 #include <sys/uio.h>
 
+#include <thread>
+
 #include "os/proc.h"
 #include "x86/lookahead/regions.h"
 
@@ -42,8 +44,9 @@ OutputCopier::Transfer OutputCopier::write(pid_t host_tid, uintptr_t address, By
   };
 }
 
-OutputCopier::Transfer OutputCopier::fetch(pid_t host_tid, uintptr_t address, size_t size) {
-  return [host_tid, address, size] {
+OutputCopier::Transfer OutputCopier::fetch(pid_t host_tid, uintptr_t address, size_t size, Duration pause) {
+  return [host_tid, address, size, pause] {
+    std::this_thread::sleep_for(pause);
     const auto fetch_page = [&](const iovec& part, size_t) {
       char byte = 0;
       const iovec unreadable{nullptr, 1}, scratch{&byte, 1};

@@ -252,7 +252,9 @@ void Server::set_device_finder(DeviceFinder finder) {
 
 void Server::set_unlister(Unlister unlister) { parts_->dispatcher.set_unlister(std::move(unlister)); }
 void Server::set_file_finder(FileFinder finder) { parts_->dispatcher.set_file_finder(std::move(finder)); }
-void Server::set_pager(PagerCall pager) { parts_->dispatcher.set_pager(std::move(pager)); }
+void Server::set_pager(PagerCall pager, BufferKeeper keeper) {
+  parts_->dispatcher.set_pager(std::move(pager), std::move(keeper));
+}
 void Server::set_gate(CallGate gate) { parts_->dispatcher.set_gate(std::move(gate)); }
 void Server::let_calls_go() { parts_->dispatcher.let_go(); }
 

@@ -10,6 +10,7 @@
 #include "abi/device_table.h"
 #include "abi/pager_protocol.h"
 #include "model/cluster_map.h"
+#include "model/sealing.h"
 #include "os/event_loop.h"
 #include "programs/call_stats.h"
 #include "programs/exit_holds.h"
@@ -120,6 +121,10 @@ using Unlister = std::function<void(uint32_t user, int32_t id, const std::string
 using PagerCall =
     std::function<void(uint32_t user, const pager::Request&, std::function<void(int error)> done)>;
 
+// As pages::Cache::keep, for the part of a process's buffer that lies in writable attachments.
+using BufferKeeper =
+    std::function<Sealer(ProcessId, pid_t host_pid, uint64_t address, size_t size, Duration patience)>;
+
 // Whether a thread of a cgroup may now make a call that can announce its work. It is asked again until it
 // says so, with the same `turn`, which is 0 at first.
 using CallGate = std::function<bool(const std::string& cgroup, uint64_t& turn)>;
@@ -212,7 +217,7 @@ class Server {
   void set_device_finder(DeviceFinder finder);
   void set_file_finder(FileFinder finder);
   void set_unlister(Unlister unlister);
-  void set_pager(PagerCall pager);
+  void set_pager(PagerCall pager, BufferKeeper keeper);
   void set_gate(CallGate gate);
 
   // For programs that have been killed, and whose calls can no longer be settled.

@@ -28,6 +28,8 @@ struct Thread {
     std::optional<Duration> processor_time;  // of the thread, at the first look since then
     std::shared_ptr<void> transit;           // while it lasts, its message counts among sysv::Transits
     size_t fetched = 0;                      // bytes of its buffer, for the offer that waits
+    Sealer keep;                             // of those pages
+    unsigned misses = 0;                     // fetches for that offer that left one missing
     bool is_fetching = false;
     bool has_lost_page = false;  // in that buffer
     Time kept_until;             // even if it is killed

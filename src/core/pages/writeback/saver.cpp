@@ -232,8 +232,11 @@ void Saver::end_write_back(const ExtentId& extent) {
 
 Busy Saver::give_back(Holding& holding, const PageSet& save, const PageSet& drop, Leaving::Reason reason) {
   const Time began = clock_.now();
-  const Busy busy = holdings_.secure(holding, save, drop, reason);
+  const Busy kept =
+      reason == Leaving::Reason::Final ? Busy() : keeps_.against_leaving(holding.id, save | drop, began);
+  Busy busy = holdings_.secure(holding, save - kept.pages, drop - kept.pages, reason);
   if (busy.pages.any()) KS_PROBE("pages: a page is busy with I/O");
+  if (kept.pages.any()) busy = {busy.pages | kept.pages, kept.retry};
   sharing_.on_save(holding.id, ((save | drop) & holding.open) - busy.pages, [&](unsigned place) {
     return hash_of(memory_.peek(holding.id.segment, holding.id.range(place, place + 1)));
   });

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "pages/cache/holdings.h"
+#include "pages/cache/keeps.h"
 #include "pages/hot/dwell_times.h"
 #include "pages/hot/pins.h"
 #include "pages/prefetch/shared_ends.h"
@@ -63,6 +64,7 @@ class Saver {
   SharedEnds& shared_ends() { return shared_ends_; }
   PrivateRuns& private_runs() { return private_runs_; }
   Writers& writers() { return writers_; }
+  Keeps& keeps() { return keeps_; }
   Regains& regains() { return regains_; }
 
   // Gives up everything of a holding whose shard is lost.
@@ -129,6 +131,7 @@ class Saver {
   QuietWatch quiet_;
   PrivateRuns private_runs_;
   Writers writers_;
+  Keeps keeps_{holdings_};
   Regains regains_;
   SharedEnds shared_ends_;
   std::map<ExtentId, PendingRecall> pending_recalls_;

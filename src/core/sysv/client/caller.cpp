@@ -373,6 +373,9 @@ void Caller::on_notice(ShardId shard, const Bytes& notice) {
                  [&](Done& done) { on_done(call, std::move(done)); },
                  [&](Offer& offer) { on_offer(call, std::move(offer)); },
                  [&](Asleep& asleep) { on_asleep(call, asleep); },
+                 [&](Lapsed& lapsed) {
+                   if (calls_.at(call).message_offer == lapsed.offer) calls_.at(call).waiter->on_lapse(call);
+                 },
                  [&](AskAlive&) { on_probe(call); },
                  [&](Expired& expired) { on_expired(call, expired); },
                  [&](Removed&) { finish(call, {-EIDRM, {}, {}}); },
@@ -422,7 +425,11 @@ void Caller::on_asleep(CallId call, const Asleep& asleep) {
 void Caller::on_offer(CallId call, Offer offer) {
   Pending& pending = calls_.at(call);
   if (!pending.shard || std::exchange(pending.last_offer, offer.id) == offer.id) return;
-  if (!offer.message.empty()) pending.message = std::exchange(offer.message, {});
+  if (!offer.message.empty()) {
+    if (!pending.message.empty()) pending.waiter->on_lapse(call);
+    pending.message = std::exchange(offer.message, {});
+    pending.message_offer = offer.id;
+  }
   answer(call, offer);
 }
 
@@ -439,7 +446,9 @@ void Caller::answer(CallId call, const Offer& offer) {
   if (frozen_ && !offer.counted) {
     declined_.emplace(pending.kind, pending.object);
     update(call, pending, Update::Verb::Decline, offer);
-  } else if (frozen_ || pending.parked || !pending.waiter->can_store(call, pending.message.size())) {
+  } else if (frozen_ || pending.parked ||
+             (offer.id == pending.message_offer &&
+              !pending.waiter->can_store(call, pending.message.size(), offer.assured))) {
     deferred_.insert(call);
     pending.offers.push_back(offer);
   } else {

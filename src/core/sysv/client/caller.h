@@ -43,8 +43,10 @@ class Waiter {
   virtual std::optional<Duration> halted_for(CallId /*call*/) { return std::nullopt; }
 
   // Whether a receive could store that many bytes. If it cannot tell yet, the offer waits for
-  // Caller::retry_offers or Caller::withdraw.
-  virtual bool can_store(CallId /*call*/, size_t /*bytes*/) { return true; }
+  // Caller::retry_offers or Caller::withdraw. If the offer is assured, a yes must hold until the result or
+  // on_lapse.
+  virtual bool can_store(CallId /*call*/, size_t /*bytes*/, bool /*assured*/) { return true; }
+  virtual void on_lapse(CallId /*call*/) {}
 
   // Withdraws a parked call if its thread has stopped or gone elsewhere.
   virtual void review_parked(CallId /*call*/) {}
@@ -218,6 +220,7 @@ class Caller final : public ShardClient {
     // can tell which one is open. Each gets an answer.
     std::vector<Offer> offers;
     Bytes message;  // of the last offer that had one; those come in order
+    OfferId message_offer;
     Time deadline = kNever;
     Ticket sleep = 0;  // that times out then
     bool probed = false;

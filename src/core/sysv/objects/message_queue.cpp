@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "base/check.h"
 #include "base/probe.h"
 #include "sysv/objects/permissions.h"
 
@@ -324,9 +325,23 @@ void MessageQueue::offer(const Delivery& delivery, const StepContext& context) {
     data = with_type(type, text.Subcord(0, size_received(text, receive_of(waiting.call))));
   }
   const bool assured =
-      is_certain && !KS_BAD_LUCK_IN(context.step, "sysv: a message's claim takes the long way");
+      is_certain && (receive_of(waiting.call).into_segment ||
+                     !KS_BAD_LUCK_IN(context.step, "sysv: a message's claim takes the long way"));
   waiting.message = delivery.message;
   make_offer(waiting, assured ? Firmness::Assured : Firmness::Open, context, std::move(data));
+}
+
+// A node keeps the pages of a buffer in a segment from its claim to its store. That claim must wait for no
+// other receiver, which may need the same pages. So only an assured offer gives such a buffer a message. Any
+// other holds the receiver's place, and is made again, assured, where a claim would have been committed.
+bool MessageQueue::is_provisional(const Delivery& delivery) const {
+  const Sleeper& waiting = sleepers().at(delivery.receiver);
+  return delivery.error == 0 && receive_of(waiting.call).into_segment && !waiting.offer.assured;
+}
+
+// Whether it waits only for earlier offers.
+bool MessageQueue::is_due(const Delivery& delivery) const {
+  return sleepers().at(delivery.receiver).stage == Stage::Claimed || is_provisional(delivery);
 }
 
 void MessageQueue::close(const Delivery& delivery) {
@@ -339,6 +354,12 @@ void MessageQueue::close(const Delivery& delivery) {
 
 void MessageQueue::commit(const std::deque<Delivery>::const_iterator& claimed, const StepContext& context) {
   const Delivery delivery = *claimed;
+  if (is_provisional(delivery)) {
+    sleeper(delivery.receiver).stage = Stage::Asleep;
+    offer(delivery, context);
+    KS_CHECK(!is_due(delivery));
+    return;
+  }
   deliveries_.erase(claimed);
   close(delivery);
   if (delivery.error != 0) return finish(delivery.receiver, -delivery.error, {}, context);
@@ -355,8 +376,7 @@ void MessageQueue::commit(const std::deque<Delivery>::const_iterator& claimed, c
 }
 
 void MessageQueue::commit(const StepContext& context) {
-  while (!deliveries_.empty() && sleeper(deliveries_.front().receiver).stage == Stage::Claimed)
-    commit(deliveries_.begin(), context);
+  while (!deliveries_.empty() && is_due(deliveries_.front())) commit(deliveries_.begin(), context);
 }
 
 // ---- Senders ----
@@ -466,11 +486,12 @@ void MessageQueue::on_claim(Ticket ticket, const StepContext& context) {
   const auto own = std::ranges::find(deliveries_, ticket, &Delivery::receiver);
   const int64_t type = own->type;
   const bool holds_other_types = sleeper(ticket).seen && line_of(receive_of(sleeper(ticket).call)) == 0;
+  if (is_provisional(*own)) sleeper(ticket).stage = Stage::Offered;  // so it lapses if its node goes silent
   if (!stands_apart(*own)) return;
   commit(own, context);
   for (size_t at = 0; holds_other_types && at < deliveries_.size();) {
     const auto next = deliveries_.begin() + static_cast<ptrdiff_t>(at);
-    if (sleeper(next->receiver).stage == Stage::Claimed && stands_apart(*next)) {
+    if (is_due(*next) && stands_apart(*next)) {
       commit(next, context);
     } else {
       ++at;
@@ -479,7 +500,7 @@ void MessageQueue::on_claim(Ticket ticket, const StepContext& context) {
   // Later claims of its type may have waited only for this one.
   while (const std::optional<Ticket> oldest = type == 0 ? std::nullopt : in_doubt_.select({.type = type})) {
     const auto next = std::ranges::lower_bound(deliveries_, *oldest, {}, &Delivery::number);
-    if (sleeper(next->receiver).stage != Stage::Claimed || !stands_apart(*next)) break;
+    if (!is_due(*next) || !stands_apart(*next)) break;
     commit(next, context);
   }
   commit(context);

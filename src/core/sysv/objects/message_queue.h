@@ -149,6 +149,8 @@ class MessageQueue final : public WaitingRoom {
   bool deliver(Ticket receiver, std::optional<Ticket> message, const StepContext& context);
   void offer(const Delivery& delivery, const StepContext& context);
   bool stands_apart(const Delivery& delivery) const;
+  bool is_provisional(const Delivery& delivery) const;
+  bool is_due(const Delivery& delivery) const;
   void close(const Delivery& delivery);
   void commit(const std::deque<Delivery>::const_iterator& claimed, const StepContext& context);
   void commit(const StepContext& context);

@@ -24,6 +24,9 @@ void WaitingRoom::update(const Origin& from, const Update& update, const StepCon
     case Update::Verb::Claim:
       if (!current) {
         KS_PROBE("sysv: a claim comes too late");
+        const auto* receive = std::get_if<Receive>(&asked.call.request);
+        if (receive != nullptr && receive->into_segment)
+          context.tell(from, update.call, Lapsed{update.offer});
         return;
       }
       if (update.death && !was_served_alive(asked, *update.death, Date::of(context.step)))

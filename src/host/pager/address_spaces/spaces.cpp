@@ -152,6 +152,25 @@ std::vector<AddressSpaceId> Spaces::ids() const {
   return all;
 }
 
+// A process that shares another's memory has no space of its own, and a new child may not know its own yet.
+Sealer Spaces::keep(programs::ProcessId process, pid_t host_pid, uint64_t address, size_t size,
+                    Duration patience) {
+  const auto bound = by_process_.find(process);
+  const auto entry =
+      bound != by_process_.end()
+          ? entries_.find(bound->second)
+          : std::ranges::find_if(entries_, [memory = ProcessMappings(host_pid).memory()](auto& each) {
+              return each.second.space->memory() == memory && each.second.space->alive();
+            });
+  std::vector<std::pair<pages::SegmentId, pages::PageIndex>> pages;
+  for (uint64_t at = address - address % pages::kPageSize; entry != entries_.end() && at < address + size;
+       at += pages::kPageSize) {
+    const Mapping* mapping = entry->second.space->layout().find(at);
+    if (mapping != nullptr && !mapping->read_only) pages.emplace_back(mapping->segment, mapping->page_at(at));
+  }
+  return wiring_.cache->keep(std::move(pages), patience);
+}
+
 pid_t Spaces::host_thread(uint32_t thread) const {
   return wiring_.server != nullptr ? wiring_.server->host_thread(static_cast<pid_t>(thread)) : 0;
 }

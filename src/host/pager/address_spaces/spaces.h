@@ -57,6 +57,9 @@ class Spaces final : public programs::ProcessObserver {
   bool empty() const { return entries_.empty() && abandoned_.empty(); }
   const WriterIndex& writers() const { return writers_; }
 
+  // A programs::BufferKeeper.
+  Sealer keep(programs::ProcessId process, pid_t host_pid, uint64_t address, size_t size, Duration patience);
+
   // The agent's id for a thread of the node's programs, or 0.
   pid_t host_thread(uint32_t thread) const;
 
