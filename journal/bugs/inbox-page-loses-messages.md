@@ -20,7 +20,7 @@ The agent takes a page without changing it by a `process_vm_writev` from a null 
 **Cost.** Such a receive passes to a thread of the agent twice, not once; it was not timed. Its offer stays open while its page comes, so rival receivers wait too: up to 30 s for a page of a crashed node, or until the expulsion of a node with blocked TCP.
 If a signal comes in that time, the node keeps an unused right to write the page until its next save, as for a store that a handler jumps out of.
 
-**What is left.** Another node can take the page between the claim and the store, and crash with it. That is the last round trip of `dead-receiver-takes-message`.
+**What is left.** Another node could take the page between the claim and the store, and crash with it. That was [fixed later](neighbours-crash-loses-message.md).
 
 A model tester then showed the wait of rival receivers on a cluster. It is open, as `lost-inbox-stalls-queue`. We kept the fix, since a lost message is worse. Declining the offer after a short wait, as a frozen node does, is untried.
 
