@@ -35,7 +35,9 @@ The simulator has no buffers in segments. We marked its receives as such for som
 
 A release on the receiver's node, or another node's access to the buffer's page, can wait for a claim's round trip.
 
-**What failed.** `pages.hold_us = 5000` keeps each fetched page for 5 ms, which usually covers a claim. On busy cores the tester's case still lost a message in 1 of 12 crashes. So a fixed time is no fix.
+**What failed.** Our first version called the pager even in a server that has none. `ServerTest.SurvivesJunkInASlot` found that.
+
+`pages.hold_us = 5000` keeps each fetched page for 5 ms, which usually covers a claim. On busy cores the tester's case still lost a message in 1 of 12 crashes. So a fixed time is no fix.
 
 | Way, not built | What stands against it |
 |---|---|

@@ -24,7 +24,7 @@ constexpr Duration kWhileWanted = 200us;
 // call that could claim now is bound to write them. The claim that takes the message is that of an assured
 // offer, and the pages are kept from then until the store.
 bool Dispatcher::can_store(sysv::CallId id, size_t bytes, bool assured) {
-  if (!into_segments_.contains(id) || !calls_.contains(id)) return true;
+  if (!keep_buffer_ || !into_segments_.contains(id) || !calls_.contains(id)) return true;
   Thread& thread = *calls_.at(id);
   Thread::Call& call = *thread.call;
   if (!can_claim(id)) return true;
