@@ -32,3 +32,9 @@ A run of `clients.ends` from before that fix also searched for nine minutes for 
 | `test_other_waiters_leave_the_first_thread_its_alarms` | 11 of 187 | 0 of 100 | 0 of 762 | 0 of 96 |
 
 With [its bug](unlock-redirects-signal.md) put back, the first failed 14 runs of 15. Undoing the second's fix in `left_to_this_thread` failed neither its old form nor its new one. On Linux, the new one failed all four runs in which its waiters kept blocking and unblocking signals.
+
+## `test_a_thawed_semop_fails`
+
+**Found by** reading; it was never seen to fail by itself. Its `semop` timed out after 0.9 s, within which the test had to count the sleeper, move it to another cgroup and freeze it. A pause of 0.9 s there gave EAGAIN, on the bare kernel too.
+
+**Fix.** That time-out only ends a call that wrongly starts again, and is now 30 s. The test passes with the pause, and still fails if the call is made again after its EINTR.

@@ -26,7 +26,7 @@ def outcome(result):
 
 def semop(id, *ops, seconds=None):
     words = b"".join(struct.pack("Hhh", *op) for op in ops)
-    limit = None if seconds is None else struct.pack("qq", 0, int(seconds * 1e9))
+    limit = None if seconds is None else struct.pack("qq", *divmod(int(seconds * 1e9), 10**9))
     return outcome(libc.semtimedop(id, words, len(ops), limit))
 
 

@@ -556,7 +556,7 @@ def test_a_sleeper_that_has_only_just_been_frozen_takes_nothing(world):
 
 def test_a_thawed_semop_fails(world):
     id = world.set(0)
-    world.victim.begin(f"semop({id}, (0, -1, 0), seconds=0.9)")
+    world.victim.begin(f"semop({id}, (0, -1, 0), seconds=30)")
     world.count(id)
     with world.victim.frozen():
         assert world.observer(f"semctl({id}, GETNCNT)") == 0
