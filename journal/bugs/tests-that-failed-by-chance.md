@@ -38,3 +38,11 @@ With [its bug](unlock-redirects-signal.md) put back, the first failed 14 runs of
 **Found by** reading; it was never seen to fail by itself. Its `semop` timed out after 0.9 s, within which the test had to count the sleeper, move it to another cgroup and freeze it. A pause of 0.9 s there gave EAGAIN, on the bare kernel too.
 
 **Fix.** That time-out only ends a call that wrongly starts again, and is now 30 s. The test passes with the pause, and still fails if the call is made again after its EINTR.
+
+## `memory.short_sections`
+
+**How it showed.** With several suites on three cores, it waited 120 s in vain for visits to outnumber saves by 200, in 2 runs of 2.
+
+**Cause.** The test was wrong. Its programs got a signal every 7 ms, which is every five or six turns on quiet cores but about every turn on crowded ones. Sections then often fetch their page after all, and the node rightly stops visiting for up to 1,024 of them. In 30 s one run made 137 visits and 4,472 saves. With the signal blocked, the same load gave 7,007 and 19.
+
+**Fix.** The period doubles when fewer than four turns came between two signals, and otherwise halves, down to the old 7 ms. So quiet cores get somewhat fewer signals too. The test's limit and assertions are the same. It passed 15 runs of 15 under that load and 5 of 5 without, and still fails with `pages.pin = false`, which turns visits off.

@@ -7,7 +7,9 @@
 #include <sys/time.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
+#include <atomic>
 #include <cerrno>
 #include <csignal>
 #include <cstdlib>
@@ -30,6 +32,20 @@ void operate(int set, std::span<sembuf> operations) {
   }
 }
 
+std::atomic<int> turns_since_signal;
+
+// A section that a signal meets rightly fetches its page. So the hail thins out on a machine that is too slow
+// for a few turns between two signals.
+void time_next_signal(int /*signal*/) {
+  constexpr int kFewTurns = 4;
+  constexpr long kShortestUs = 7000, kLongestUs = 32 * kShortestUs;
+  static long period = 0;
+  period = turns_since_signal.exchange(0) < kFewTurns ? period * 2 : period / 2;
+  period = std::clamp(period, kShortestUs, kLongestUs);
+  const itimerval next{{}, {0, period}};
+  setitimer(ITIMER_REAL, &next, nullptr);
+}
+
 }  // namespace
 
 int main(int count, char** /*arguments*/) {
@@ -43,9 +59,8 @@ int main(int count, char** /*arguments*/) {
     return 0;
   }
 
-  std::signal(SIGALRM, [](int) {});
-  const itimerval often{{0, 7000}, {0, 7000}};
-  setitimer(ITIMER_REAL, &often, nullptr);
+  std::signal(SIGALRM, time_next_signal);
+  time_next_signal(SIGALRM);
   std::mt19937 random(getpid());
   for (pollfd input{STDIN_FILENO, POLLIN, 0}; poll(&input, 1, 0) <= 0; ++sum) {
     const auto index = static_cast<unsigned short>(random() % kCounters);
@@ -54,6 +69,7 @@ int main(int count, char** /*arguments*/) {
     operate(set, lock);
     ++counters[index].value;
     operate(set, unlock);
+    ++turns_since_signal;
   }
   std::cout << sum << '\n';
 }
