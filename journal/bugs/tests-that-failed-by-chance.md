@@ -46,3 +46,15 @@ With [its bug](unlock-redirects-signal.md) put back, the first failed 14 runs of
 **Cause.** The test was wrong. Its programs got a signal every 7 ms, which is every five or six turns on quiet cores but about every turn on crowded ones. Sections then often fetch their page after all, and the node rightly stops visiting for up to 1,024 of them. In 30 s one run made 137 visits and 4,472 saves. With the signal blocked, the same load gave 7,007 and 19.
 
 **Fix.** The period doubles when fewer than four turns came between two signals, and otherwise halves, down to the old 7 ms. So quiet cores get somewhat fewer signals too. The test's limit and assertions are the same. It passed 15 runs of 15 under that load and 5 of 5 without, and still fails with `pages.pin = false`, which turns visits off.
+
+## Failures that were left
+
+These ran into a time limit, or lost a lease, with over 100 threads ready to run on 32 cores. Nothing was changed.
+
+| Test | Failed under that load | Failed with three suites on nine cores |
+|---|---|---|
+| `test_patterns_in_bad_weather`, both cases | 5 of 5 | 0 of 4 |
+| `memory.postgres`, whose 100 new connections have 120 s | 3 of 3 | 0 of 4 |
+| `test_threads_in_a_burst_take_turns_beside_remote_execs` | 1 of about 12 | 0 of 3 |
+
+`cli.recovery` also once waited in vain for its count of saved pages, and once for a lost shard. Both came before the wait for rest, and neither was traced.
