@@ -88,3 +88,17 @@ The same comparison, with 875c47d6. The programs had `--length 0.1 --repeats 1`.
 | `stencil-fortran` | 13.25, 12.62, 12.73 | 14.92, 15.35, 14.39 |
 
 We expected that stencil to lose its proofs to gfortran's handler, but it takes as many faults as before. Why was not traced.
+
+## After the kept buffers and the packing
+
+The same comparison, with bbee99ce. The manual has these rows now. The output of the three single calls was cut off, so it keeps 875c47d6's.
+
+| | 0.6.0 | bbee99ce |
+|---|---|---|
+| a message to a blocked receiver, p50 in µs | 395, 442, 387 | 537, 610, 680 |
+| task farm, times the kernel | 1.75, 1.77, 1.51 | 1.80, 1.95, 2.29 |
+| pipeline | 6.69, 7.77, 7.06 | 7.34, 7.86, 16.89 |
+| `stencil-fortran` | 12.47, 14.73, 14.23 | 17.68, 18.59, 19.93 |
+| transpose | 3.32, 3.67, 3.88 | 4.13, 3.50, 3.96 |
+
+The stencil's step went from 73 ms to 90. It was 1.17 times 0.6.0's at 875c47d6 and is 1.31 times now, probably for [the packing of extents](../bugs/neighbours-rewrites-take-quota.md), which was not timed alone. The pipeline's third run was not traced.

@@ -316,7 +316,10 @@ void MessageQueue::offer(const Delivery& delivery, const StepContext& context) {
   Sleeper& waiting = sleeper(delivery.receiver);
   const bool is_certain = delivery.message != 0 && stands_apart(delivery);
   const bool is_same = delivery.message == waiting.message;
-  const bool had_failed = delivery.error != 0 && delivery.message < waiting.offer.id.number;
+  // A provisional offer's claim is forgotten, so none would come to end a failure.
+  const bool may_be_forgotten = receive_of(waiting.call).into_segment && waiting.stage == Stage::Offered;
+  const bool had_failed =
+      delivery.error != 0 && delivery.message < waiting.offer.id.number && !may_be_forgotten;
   if (waiting.has_offer() && (waiting.offer.assured ? is_same && is_certain : is_same || had_failed)) return;
 
   Bytes data;

@@ -9,6 +9,7 @@ namespace {
 
 struct Inbox final : Waiter {
   void on_result(CallId, Result result) override {
+    if (result.value < 0) return void(error = -result.value);
     EXPECT_TRUE(std::exchange(keeps_pages, false));
     text = std::string(result.data).substr(sizeof(int64_t));
   }
@@ -23,11 +24,12 @@ struct Inbox final : Waiter {
   bool has_pages = true;
   bool keeps_pages = false;
   std::string text;
+  int64_t error = 0;
 };
 
 struct IntoSegment : testing::Test {
-  void receive(int node, Inbox& inbox) {
-    inbox.call = c.node(node).caller.call(c.spawn(node).subject, Receive{queue, 0, 9, 0, true}, inbox);
+  void receive(int node, Inbox& inbox, int64_t room = 9) {
+    inbox.call = c.node(node).caller.call(c.spawn(node).subject, Receive{queue, 0, room, 0, true}, inbox);
     c.settle();
   }
 
@@ -61,6 +63,18 @@ TEST_F(IntoSegment, ItMovesUpIfTheEarlierGoesSilent) {
   c.set_standing(1, Standing::Suspected);
   c.settle();
   EXPECT_EQ(second.text, "a");
+}
+
+TEST_F(IntoSegment, ItFailsIfTheMessageThatItMovesUpToIsTooBig) {
+  first.has_pages = false;
+  receive(1, first);
+  receive(2, second, 1);
+  send("long");
+  send("b");
+  c.set_standing(1, Standing::Suspected);
+  c.settle();
+  EXPECT_EQ(second.error, E2BIG);
+  EXPECT_EQ(c.call(3, Receive{queue, 0, 9, IPC_NOWAIT}).text(), "long");
 }
 
 TEST_F(IntoSegment, ItIsPassedOverIfItGoesSilentItself) {
