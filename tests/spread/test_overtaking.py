@@ -89,3 +89,24 @@ def test_a_short_read_takes_only_what_fits_its_memory(cluster, folder, read):
         for at in pages, pages + 4096: say({read}, os.lseek(0, 0, os.SEEK_CUR))
         ''', lambda: os.dup2(os.open("data", os.O_RDONLY), 0)))
     """)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="known issue: spread-stopped-reader-stores-late")
+def test_a_stopped_reader_changes_its_segment_no_more(cluster, folder):
+    agree(cluster, folder, """
+        size = 256 << 10
+        with open("data", "wb") as data: data.write(b"x" * size)
+        libc.shmat.restype = ctypes.c_void_p; segment = libc.shmget(0, size, 0o600); pages = libc.shmat(segment, None, 0)
+        libc.shmctl(segment, 0, None); changes = 0
+        for _ in range(5):
+            ctypes.memset(pages, 0, size)
+            pid = start_ready(f'''
+        libc.shmat.restype = ctypes.c_void_p; pages = ctypes.c_void_p(libc.shmat({segment}, None, 0))
+        ready(); libc.read(0, pages, {size}); pause()
+        ''', lambda: os.dup2(os.open("data", os.O_RDONLY), 0))
+            time.sleep(.01); os.kill(pid, SIGSTOP); wait(pid, os.WUNTRACED)
+            last = ctypes.string_at(pages + size - 1, 1); time.sleep(.5)
+            changes += last != ctypes.string_at(pages + size - 1, 1)
+            os.kill(pid, SIGKILL); wait(pid)
+        say(changes)
+    """)

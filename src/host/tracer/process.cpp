@@ -58,12 +58,19 @@ std::string path_of(pid_t thread, int descriptor) {
 
 }  // namespace
 
-os::Fd copy_descriptor(pid_t thread, int descriptor) {
+os::Fd copy_unchecked(pid_t thread, int descriptor) {
   os::Fd process(os::open_pidfd(thread));
   if (!process) process = os::Fd(os::open_pidfd(first_thread(thread)));
-  os::Fd copy(syscall(SYS_pidfd_getfd, process.get(), descriptor, 0));
-  return syscall(SYS_kcmp, getpid(), thread, KCMP_FILE, copy.get(), descriptor) == 0 ? std::move(copy)
-                                                                                     : os::Fd();
+  return os::Fd(syscall(SYS_pidfd_getfd, process.get(), descriptor, 0));
+}
+
+bool is_copy_of(const os::Fd& copy, pid_t thread, int descriptor) {
+  return syscall(SYS_kcmp, getpid(), thread, KCMP_FILE, copy.get(), descriptor) == 0;
+}
+
+os::Fd copy_descriptor(pid_t thread, int descriptor) {
+  os::Fd copy = copy_unchecked(thread, descriptor);
+  return is_copy_of(copy, thread, descriptor) ? std::move(copy) : os::Fd();
 }
 
 bool Mapping::is_segment() const { return name.starts_with(fmt::format("/memfd:{}", pager::kFilePrefix)); }

@@ -75,6 +75,10 @@ bool is_mirrored_file(pid_t thread, int descriptor);
 // A pidfd names a process's first thread, which may have ended or have other files. Then this is empty.
 os::Fd copy_descriptor(pid_t thread, int descriptor);
 
+// Its two steps, for a caller that must not close a wrong copy.
+os::Fd copy_unchecked(pid_t thread, int descriptor);
+bool is_copy_of(const os::Fd& copy, pid_t thread, int descriptor);
+
 Mapping::File identity_of(pid_t thread, int descriptor);
 bool is_pipe(pid_t thread, int descriptor);
 

@@ -56,6 +56,11 @@ void Copier::refresh(std::string path, Done done) {
   add({work, std::move(done), std::move(path)});
 }
 
+void Copier::close(os::Fd file) {
+  add({[number = file.release()](const std::string&) { return ::close(number); },
+       [](int64_t, const std::string&) {}});
+}
+
 void Copier::add(Job job) {
   std::unique_lock lock(shared_->mutex);
   shared_->jobs.push_back(std::move(job));

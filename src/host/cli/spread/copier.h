@@ -29,6 +29,9 @@ class Copier {
   // Has the kernel ask for a forwarded file's attributes, which the runner must serve meanwhile too.
   void refresh(std::string path, Done done);
 
+  // Closes a copy of a forwarded file, since that waits for the runner too.
+  void close(os::Fd file);
+
   // Call finish() when it is readable.
   int finished() const { return shared_->finished.get(); }
   void finish();

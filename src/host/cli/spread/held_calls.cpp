@@ -11,7 +11,8 @@ namespace keyspan::spread {
 using tracer::Guest;
 
 HeldCalls::HeldCalls(const Launch& launch, Guest& guest, OriginCalls& origin, FileCalls& files,
-                     PipeCalls& pipes, LocalPipes& local_pipes, std::optional<RemoteFiles>& remote_files,
+                     PipeCalls& pipes, LocalPipes& local_pipes, Copier& copier,
+                     std::optional<RemoteFiles>& remote_files,
                      std::function<void(const HeldCall&)> serve_process)
     : launch_(launch),
       guest_(guest),
@@ -20,7 +21,7 @@ HeldCalls::HeldCalls(const Launch& launch, Guest& guest, OriginCalls& origin, Fi
       pipes_(pipes),
       remote_files_(remote_files),
       serve_process_(std::move(serve_process)),
-      splices_(launch, guest, origin, local_pipes, remote_files,
+      splices_(launch, guest, origin, local_pipes, copier, remote_files,
                std::bind_front(&HeldCalls::serve_step, this)),
       has_fast_pipes_(Plan::parse(launch.plan).value_or(Plan{}).fast_pipes) {}
 
@@ -99,15 +100,18 @@ bool HeldCalls::serve_flags(const HeldCall& call, const OpenFile& file) {
 }
 
 void HeldCalls::serve_on(const HeldCall& call, uint32_t stream) {
-  // The descriptor may have come to mean another file since the tracer looked.
-  if (remote_files_ && remote_files_->is_closed(stream)) {
-    const Guest::Streams now = guest_.streams_in(call.thread(), call);
-    stream = std::countr_zero(now.to_ullong());
-    if (now.none()) return call.answer();
-  }
   const OpenFile& file = launch_.files.at(stream);
+  const int flags = file.is_regular() ? os::flags_of(call.thread(), static_cast<int>(call.arguments[0])) : 0;
+  // The descriptor may have come to mean another file since the tracer looked. The flags are this one's only
+  // if it still means this one afterwards.
+  if (file.is_regular() &&
+      ((flags & RemoteFiles::kInheritedMark) == 0 || remote_files_.value().is_closed(stream))) {
+    const Guest::Streams now = guest_.streams_in(call.thread(), call);
+    if (!now[stream]) return now.none() ? call.answer() : serve_on(call, std::countr_zero(now.to_ullong()));
+  }
   if (call.number == SYS_syncfs && remote_files_) return remote_files_->sync_all(call, stream);
-  if (!serve_flags(call, file)) file.is_regular() ? serve_regular(call, stream) : pipes_.serve(call, stream);
+  if (!serve_flags(call, file))
+    file.is_regular() ? serve_regular(call, stream, flags) : pipes_.serve(call, stream);
 }
 
 // A splice keeps its files, whatever becomes of the worker's descriptors.
@@ -117,9 +121,8 @@ void HeldCalls::serve_step(const HeldCall& step, uint32_t stream) {
   files_.serve({step, file.descriptors.at(0), step.offset()});
 }
 
-void HeldCalls::serve_regular(const HeldCall& call, uint32_t stream) {
+void HeldCalls::serve_regular(const HeldCall& call, uint32_t stream, int flags) {
   const int descriptor = launch_.files[stream].descriptors.at(0);
-  const int flags = os::flags_of(call.thread(), static_cast<int>(call.arguments[0]));
   RemoteFiles& remote = remote_files_.value();
   if ((flags & RemoteFiles::kInheritedMark) == 0 || remote.is_closed(stream))
     return remote.let_go(call, stream, flags);

@@ -11,8 +11,8 @@ namespace keyspan::spread {
 class HeldCalls {
  public:
   HeldCalls(const Launch& launch, tracer::Guest& guest, OriginCalls& origin, FileCalls& files,
-            PipeCalls& pipes, LocalPipes& local_pipes, std::optional<RemoteFiles>& remote_files,
-            std::function<void(const HeldCall&)> serve_process);
+            PipeCalls& pipes, LocalPipes& local_pipes, Copier& copier,
+            std::optional<RemoteFiles>& remote_files, std::function<void(const HeldCall&)> serve_process);
 
   // Call it for each forwarded file, before the tracer starts.
   void add(uint32_t stream, tracer::Guest::File identity) const;
@@ -31,7 +31,7 @@ class HeldCalls {
   bool serve_flags(const HeldCall& call, const OpenFile& file);
   void serve_on(const HeldCall& call, uint32_t stream);
   void serve_step(const HeldCall& step, uint32_t stream);
-  void serve_regular(const HeldCall& call, uint32_t stream);
+  void serve_regular(const HeldCall& call, uint32_t stream, int flags);
 
   const Launch& launch_;
   tracer::Guest& guest_;

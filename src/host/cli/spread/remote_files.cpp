@@ -338,6 +338,8 @@ void RemoteFiles::change(const fuse_in_header& header, const fuse_setattr_in& wa
 }
 
 void RemoteFiles::flush(const fuse_in_header& header, const fuse_flush_in& closed) {
+  // Copier::close must not wait for the stand-in, nor take an error that is due to the worker's close.
+  if (tgkill(getpid(), static_cast<pid_t>(header.pid), 0) == 0) return send(header.unique, 0);
   const FileCall call = call_on(closed.fh, Verb::Flush);
   const bool had_locks = lockers_.erase({header.nodeid, closed.lock_owner}) != 0;
   if (had_locks) {

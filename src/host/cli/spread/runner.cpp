@@ -154,8 +154,9 @@ class Runner {
   PipeCalls pipe_calls_{launch_, origin_, pipes_, copier_};
   FileCalls file_calls_{origin_, copier_};
   std::optional<RemoteFiles> files_;
-  HeldCalls held_calls_{launch_,     guest_, origin_, file_calls_,
-                        pipe_calls_, pipes_, files_,  std::bind_front(&Runner::serve_process, this)};
+  HeldCalls held_calls_{launch_,     guest_,      origin_,
+                        file_calls_, pipe_calls_, pipes_,
+                        copier_,     files_,      std::bind_front(&Runner::serve_process, this)};
   DeathSignal death_signal_{origin_};
   bool has_tracer_ = true;
   enter::Admission admission_;

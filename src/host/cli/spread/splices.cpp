@@ -22,6 +22,9 @@ using Clock = std::chrono::steady_clock;
 // Nothing tells a filter's listener of a signal.
 constexpr int kLookIntervalMs = 8;
 
+// At a descriptor that another thread keeps changing.
+constexpr int kMostLooks = 32;
+
 constexpr int64_t kUsualPipeSize = 64 << 10;
 constexpr uint32_t kSpliceFlags = SPLICE_F_MOVE | SPLICE_F_NONBLOCK | SPLICE_F_MORE | SPLICE_F_GIFT;
 
@@ -85,14 +88,34 @@ Splices::Splice Splices::parse(const HeldCall& call) {
   return splice;
 }
 
-void Splices::examine(pid_t thread, End& end) const {
+// False if another thread has changed the descriptor meanwhile. A copy that is kept is of the identified
+// file.
+bool Splices::identify(pid_t thread, End& end) const {
+  end.stream.reset();
+  end.copy = {};
   end.identity = tracer::identity_of(thread, end.descriptor);
   end.flags = os::flags_of(thread, end.descriptor);
   if (const auto found = guest_.streams.find(end.identity); found != guest_.streams.end())
     end.stream = found->second.first;
   end.is_regular = end.stream && launch_.files[*end.stream].is_regular();
+  if (os::Fd copy = end.is_regular ? os::Fd() : tracer::copy_unchecked(thread, end.descriptor)) {
+    if (tracer::identity_of(getpid(), copy.get()) != end.identity ||
+        !tracer::is_copy_of(copy, thread, end.descriptor)) {
+      discard(std::move(copy));
+      return false;
+    }
+    end.copy = std::move(copy);
+  }
+  return tracer::identity_of(thread, end.descriptor) == end.identity;
+}
+
+void Splices::discard(os::Fd copy) const {
+  if (guest_.streams.contains(tracer::identity_of(getpid(), copy.get()))) copier_.close(std::move(copy));
+}
+
+void Splices::examine(pid_t thread, End& end) const {
+  for (int looks = 1; !identify(thread, end) && looks < kMostLooks; ++looks) continue;
   if (end.is_regular) return;
-  end.copy = tracer::copy_descriptor(thread, end.descriptor);
   struct statx status{};  // a user's FUSE mount tells root nothing, and counts as a regular file's
   statx(end.copy.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE, &status);
   end.is_regular = S_ISREG(status.stx_mode) || status.stx_mask == 0;
@@ -259,7 +282,7 @@ void Splices::on_failure(const Shared& splice, const End& end, long error) {
   if (error == -EAGAIN && end.is_sequential && (splice->may_wait || splice->must_finish())) {
     splice->awaited = {end.copy.get(), end.direction};
     const auto timeout =
-        tracer::timeout_of(call.thread(), {end.direction == POLLIN ? SYS_read : SYS_write, {end.descriptor}});
+        tracer::timeout_of(getpid(), {end.direction == POLLIN ? SYS_read : SYS_write, {end.copy.get()}});
     splice->deadline.reset();
     if (timeout && !splice->must_finish()) splice->deadline = Clock::now() + timeout->length;
     return waiting_.push_back(splice);

@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "cli/spread/copier.h"
 #include "cli/spread/held_call.h"
 #include "cli/spread/local_pipes.h"
 #include "cli/spread/origin_calls.h"
@@ -25,11 +26,12 @@ class Splices {
   using Serve = std::function<void(const HeldCall&, uint32_t stream)>;
 
   Splices(const Launch& launch, const tracer::Guest& guest, OriginCalls& origin, LocalPipes& pipes,
-          std::optional<RemoteFiles>& files, Serve serve)
+          Copier& copier, std::optional<RemoteFiles>& files, Serve serve)
       : launch_(launch),
         guest_(guest),
         origin_(origin),
         pipes_(pipes),
+        copier_(copier),
         files_(files),
         serve_(std::move(serve)) {}
 
@@ -75,6 +77,8 @@ class Splices {
   using Then = std::function<void(int64_t result)>;
 
   static Splice parse(const HeldCall& call);
+  bool identify(pid_t thread, End& end) const;
+  void discard(os::Fd copy) const;
   void examine(pid_t thread, End& end) const;
   static bool is_opened_again(const End& end);
   long check(Splice& splice) const;
@@ -94,6 +98,7 @@ class Splices {
   const tracer::Guest& guest_;
   OriginCalls& origin_;
   LocalPipes& pipes_;
+  Copier& copier_;
   std::optional<RemoteFiles>& files_;
   const Serve serve_;
   std::vector<Shared> waiting_;

@@ -1,0 +1,89 @@
+"""One thread's dup2 changes a descriptor while other threads make calls on it."""
+
+import contextlib
+import re
+from pathlib import Path
+
+import pytest
+from jobs import agree, master, places
+from localcluster import run_checked
+
+THREADS = """
+#include <fcntl.h>
+#include <pthread.h>
+#include <stdlib.h>
+#include <sys/sendfile.h>
+#include <unistd.h>
+static _Atomic int calls, is_done, zeros;
+static void* read_records(void*) {
+  for (int i = 0; i < 12; ++i, ++calls) { char record[16]; zeros += read(0, record, 16) == 16 && record[0] == 0; }
+  return 0;
+}
+static void* send_file(void*) {
+  for (int source = open("threads.so", O_RDONLY); !is_done; ++calls) sendfile(8, source, &(off_t){0}, 16);
+  return 0;
+}
+// The descriptor goes to the other file and back so many times, and then stays with the other.
+int redirect(int descriptor, int other, int returns) {
+  pthread_t threads[8];
+  calls = is_done = zeros = 0;
+  for (int i = 0; i < 8; ++i) pthread_create(threads + i, 0, descriptor == 0 ? read_records : send_file, 0);
+  for (int enough = 8 + rand() % 30; calls < enough;) usleep(50);
+  int first = dup(descriptor);
+  for (int i = 0; i < returns; ++i) dup2(other, descriptor), dup2(first, descriptor), usleep(10);
+  close(first), dup2(other, descriptor), is_done = 1;
+  for (int i = 0; i < 8; ++i) pthread_join(threads[i], 0);
+  return zeros;
+}
+"""
+
+
+@pytest.fixture(autouse=True)
+def threads(folder):
+    run_checked("gcc -std=gnu2x -shared -fPIC -pthread -x c - -o threads.so".split(), input=THREADS)
+
+
+def free_runners(cluster, folder):
+    """A runner that waits for its own FUSE mount outlasts SIGKILL, unless its connection is aborted."""
+    run_checked(["mount", "--mkdir", "-t", "fusectl", "none", folder / "connections"])
+    try:
+        for process in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                if b"keyspan-spread\0run\0" not in (process / "cmdline").read_bytes(): continue
+                if not (process / "cwd").readlink().is_relative_to(cluster.directory): continue
+                for info in (process / "fdinfo").iterdir():
+                    for number in re.findall(r"^fuse_connection:\s*(\d+)", info.read_text(), re.M):
+                        (folder / "connections" / number / "abort").write_text("1")
+    finally:
+        run_checked(["umount", folder / "connections"])
+
+
+@pytest.mark.parametrize("first", ["os.dup(9)", pytest.param("os.open('data', 0)", marks=pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="known issue: spread-dup2-reads-zeros"))], ids=["forwarded", "own"])
+def test_input_that_moves_from_a_file_to_a_pipe_gives_no_zeros(cluster, folder, first):
+    agree(cluster, folder, f"""
+        with open("data", "wb") as data: data.write(b"f" * 65536)
+        out, into = pipe(); os.write(into, b"p" * 49152); os.close(into)
+        wait(start('''
+        zeros = 0
+        for _ in range(30): os.dup2({first}, 0); zeros += ctypes.CDLL("./threads.so").redirect(0, 8, 0)
+        say(zeros)
+        ''', lambda: (os.dup2(out, 8), os.dup2(os.open("data", os.O_RDONLY), 9))))
+    """)
+
+
+def test_a_dup2_beside_sendfile_does_not_hang_the_runner(cluster, folder):
+    job = cluster.start_job(master("""
+        out, into = pipe()
+        pid = start('''
+        first, end = os.dup(8), time.monotonic() + 10
+        while time.monotonic() < end: os.dup2(first, 8); ctypes.CDLL("./threads.so").redirect(8, 9, 200)
+        ''', lambda: (os.dup2(into, 8), os.dup2(os.open("log", os.O_WRONLY | os.O_CREAT), 9)))
+        os.close(into); read_all(out); say(wait(pid))
+    """), "--nodes", "node[1-3]")
+    try:
+        output = job.communicate(timeout=90)[0]
+    except BaseException:
+        free_runners(cluster, folder)
+        raise
+    assert output.split() == ["0"] and places(folder) == ["away"]
