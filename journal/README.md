@@ -930,6 +930,11 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A killed reader made others read the same input twice](bugs/spread-killed-reader-rewinds.md)
 - [Repeated SIGCONTs starved a spread worker's writes](bugs/spread-sigcont-starves-writes.md)
 - [A stopped spread worker kept a segment's page](bugs/spread-stopped-reader-pins-page.md)
+- [A `dup2` from a file to a pipe made other threads read zeros](bugs/spread-dup2-reads-zeros.md)
+- [A `dup2` beside a `sendfile` deadlocked the runner](bugs/spread-sendfile-dup2-wedges-runner.md)
+- [A killed runner never ended while it read a mapped input](bugs/spread-killed-runner-never-ends.md)
+- [A spread worker's read changes a segment after its stop](bugs/spread-stopped-reader-stores-late.md)
+- [Two signals in turn starve a spread worker's writes](bugs/spread-two-signals-starve-writes.md)
 - [A slow `sem_unlink` removed the link of the name's next semaphore](bugs/unlink-removes-successors-link.md)
 - [The test of `getppid` and signals raced its own thread](bugs/getppid-test-raced-its-own-thread.md)
 - [Tests that failed by chance before 0.7.0](bugs/tests-that-failed-by-chance.md)

@@ -12,4 +12,4 @@
 
 **First try.** Waiting only for the queue of transfers missed splices, which wait outside it.
 
-**Not mended.** The runner reads a descriptor's file and its flags in two steps. By the code, a `dup2` between them can make a splice give EINVAL. No run has shown that.
+**Later.** The runner read a descriptor's file and its flags in two steps, which gave [zeros](spread-dup2-reads-zeros.md) and [a deadlock](spread-sendfile-dup2-wedges-runner.md).

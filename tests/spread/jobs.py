@@ -1,6 +1,8 @@
 """Runs jobs whose master and workers are pieces of Python."""
 
+import contextlib
 import json
+import re
 import subprocess
 import textwrap
 from pathlib import Path
@@ -62,6 +64,20 @@ def agree(cluster, folder, code, *options):
     if not expected or done.stderr or places(folder) != ["away"] * count:
         pytest.fail(f"the job was not spread: {done.stderr}")
     assert done.stdout == expected, f"{done.stdout!r} is not {expected!r}"
+
+
+def free_runners(cluster, folder):
+    """A runner that waits for its own FUSE mount outlasts SIGKILL, unless its connection is aborted."""
+    run_checked(["mount", "--mkdir", "-t", "fusectl", "none", folder / "connections"])
+    try:
+        for process in run_checked(["pgrep", "--lightweight", "--exact", "keyspan-spread"], check=False).stdout.split():
+            with contextlib.suppress(OSError):
+                if not Path(f"/proc/{process}/cwd").readlink().is_relative_to(cluster.directory): continue
+                for info in Path(f"/proc/{process}/fdinfo").iterdir():
+                    for number in re.findall(r"^fuse_connection:\s*(\d+)", info.read_text(), re.M):
+                        (folder / "connections" / number / "abort").write_text("1")
+    finally:
+        run_checked(["umount", folder / "connections"])
 
 
 class SpreadCluster(LocalCluster):

@@ -1,7 +1,11 @@
 """A close, a kill or a signal comes while a call on a forwarded file is under way."""
 
+import os
+from signal import SIGKILL
+
 import pytest
-from jobs import SpreadCluster, agree
+from jobs import SpreadCluster, agree, free_runners, master
+from localcluster import run_checked
 from weather import Weather
 
 
@@ -110,3 +114,40 @@ def test_a_stopped_reader_changes_its_segment_no_more(cluster, folder):
             os.kill(pid, SIGKILL); wait(pid)
         say(changes)
     """)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="known issue: spread-two-signals-starve-writes")
+def test_two_signals_in_turn_starve_no_write(cluster, folder):
+    agree(cluster, folder, """
+        log = os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+        pid = start_ready("pthread_sigmask(SIG_BLOCK, [SIGURG]); ready(); sigwait([SIGURG]); [os.write(2, b'.') for _ in range(50)]; pause()",
+                          lambda: os.dup2(log, 2))
+        handle = os.pidfd_open(pid)
+        for number in [SIGURG, SIGWINCH] * 500: pidfd_send_signal(handle, number); time.sleep(.001)
+        say(os.fstat(log).st_size); pidfd_send_signal(handle, SIGKILL); wait(pid)
+    """)
+
+
+@pytest.mark.parametrize("attempt", range(3))
+def test_a_runner_can_be_killed_while_its_worker_writes_from_a_mapped_input(cluster, folder, attempt):
+    job = cluster.start_job(master("""
+        with open("data", "wb") as data: data.truncate(1 << 40)
+        log = os.open("log", os.O_WRONLY | os.O_CREAT)
+        pid = start('''
+        libc.mmap.restype = ctypes.c_void_p
+        for at in range(0, 1 << 40, 1 << 19):
+            pages = ctypes.c_void_p(libc.mmap(None, 1 << 19, 1, 2, 0, ctypes.c_long(at)))
+            libc.madvise(pages, 1 << 19, 1); libc.pwrite(9, pages, 1 << 19, 0); libc.munmap(pages, 1 << 19)
+        ''', lambda: (os.dup2(os.open("data", os.O_RDONLY), 0), os.dup2(log, 9)))
+        while os.fstat(log).st_size == 0: time.sleep(.01)
+        say("ready"); say(wait(pid)); os.remove("data")
+    """), "--nodes", "node1")
+    try:
+        assert job.stdout.readline() == "ready\n"
+        agent = cluster.status()["local"][1]["agent_pid"]
+        runner = run_checked(["pgrep", "--parent", agent, "--newest", "--full", "keyspan-spread"]).stdout
+        os.kill(int(runner), SIGKILL)
+        assert job.communicate(timeout=60)[0] == "9\n"
+    except BaseException:
+        free_runners(cluster, folder)
+        raise

@@ -1,11 +1,7 @@
 """One thread's dup2 changes a descriptor while other threads make calls on it."""
 
-import contextlib
-import re
-from pathlib import Path
-
 import pytest
-from jobs import agree, master, places
+from jobs import agree, free_runners, master, places
 from localcluster import run_checked
 
 THREADS = """
@@ -41,21 +37,6 @@ int redirect(int descriptor, int other, int returns) {
 @pytest.fixture(autouse=True)
 def threads(folder):
     run_checked("gcc -std=gnu2x -shared -fPIC -pthread -x c - -o threads.so".split(), input=THREADS)
-
-
-def free_runners(cluster, folder):
-    """A runner that waits for its own FUSE mount outlasts SIGKILL, unless its connection is aborted."""
-    run_checked(["mount", "--mkdir", "-t", "fusectl", "none", folder / "connections"])
-    try:
-        for process in Path("/proc").glob("[0-9]*"):
-            with contextlib.suppress(OSError):
-                if b"keyspan-spread\0run\0" not in (process / "cmdline").read_bytes(): continue
-                if not (process / "cwd").readlink().is_relative_to(cluster.directory): continue
-                for info in (process / "fdinfo").iterdir():
-                    for number in re.findall(r"^fuse_connection:\s*(\d+)", info.read_text(), re.M):
-                        (folder / "connections" / number / "abort").write_text("1")
-    finally:
-        run_checked(["umount", folder / "connections"])
 
 
 @pytest.mark.parametrize("first", ["os.dup(9)", pytest.param("os.open('data', 0)", marks=pytest.mark.xfail(

@@ -4,6 +4,7 @@
 #include <deque>
 #include <memory>
 #include <mutex>
+#include <vector>
 
 #include "cli/spread/held_call.h"
 #include "os/fd.h"
@@ -44,15 +45,18 @@ class Copier {
     int64_t result = 0;
   };
 
-  // The thread may outlast us.
+  // The threads may outlast us.
   struct Shared {
     std::mutex mutex;
     std::condition_variable news;
     std::deque<Job> jobs;  // until they are finished
     size_t unstarted = 0;  // the last ones
     os::Fd finished;
+    std::condition_variable has_unwanted;
+    std::vector<os::Fd> unwanted;  // for a second thread, which shares the runner's descriptors
   };
 
+  void start_closer();
   void add(Job job);
 
   const std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();

@@ -53,6 +53,7 @@ class HeldCall : public programs::SystemCall {
   bool has_flag(int flag) const;  // such as RWF_APPEND
   int write_flags() const;        // those that `open` has too, by its names
   int64_t size() const { return size_; }
+  int listener() const { return listener_; }
 
   // These start so many bytes into the call's buffers, and give a count or -errno. They wait for a segment's
   // pages.
