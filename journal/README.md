@@ -929,7 +929,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A `dup2` in one thread made another's write fail](bugs/spread-dup2-fails-write.md)
 - [A killed reader made others read the same input twice](bugs/spread-killed-reader-rewinds.md)
 - [Repeated SIGCONTs starved a spread worker's writes](bugs/spread-sigcont-starves-writes.md)
-- [A stopped spread worker kept a segment's page](bugs/spread-stopped-reader-pins-page.md)
+- [A stopped spread worker keeps a segment's page](bugs/spread-stopped-reader-pins-page.md)
 - [A `dup2` from a file to a pipe made other threads read zeros](bugs/spread-dup2-reads-zeros.md)
 - [A `dup2` beside a `sendfile` deadlocked the runner](bugs/spread-sendfile-dup2-wedges-runner.md)
 - [A killed runner never ended while it read a mapped input](bugs/spread-killed-runner-never-ends.md)

@@ -4,7 +4,7 @@
 
 **Cause.** The call was held as the file's, but the runner then read the pipe's flags. It took them for those of a file that had been opened again, and let the call go on to the kernel, which read the local pipe's mark.
 
-**Fix.** Before it lets such a call go, the runner checks that the descriptor still means the file. If not, it serves the call on what the descriptor means now. A splice checks each of its ends likewise.
+**Fix.** Before it lets such a call go, the runner checks that the descriptor still means the file. If not, it serves the call on what the descriptor means now. A splice checks each of its ends likewise. If the worker has a forwarded input pipe, the runner also serves the short reads of a process with threads itself.
 
 **Test.** The `forwarded` case of `test_input_that_moves_from_a_file_to_a_pipe_gives_no_zeros` in `spread.redirects` got two records of zeros without the fix. The tester's case now has none in 30 runs.
 

@@ -10,8 +10,8 @@
 
 **Cost.** A round trip for such a read.
 
-**What is left.** Another reader of that offset can get in before the seek, so this bug stays open. `test_a_read_into_bad_memory_moves_the_offset_only_forwards` in `spread.overtaking` is expected to fail. Since [the fix for pinned pages](spread-stopped-reader-pins-page.md), a short `read` has that race too.
+**What is left.** Another reader of that offset can get in before the seek, so this bug stays open. `test_a_read_into_bad_memory_moves_the_offset_only_forwards` in `spread.overtaking` is expected to fail. [A fix for pinned pages](spread-stopped-reader-pins-page.md) gave a short `read` that race too.
 
-A model tester then showed it with no bad pointer, by reading 8 bytes into a page that a crash had lost. The read rightly gives EFAULT after `lost_wait_ms`, but the offset is too far for all that time, so other readers got records 1, 2, 3, 3 in place of 0, 1, 2, 3, in every run. The worker's other transfers wait behind it. 0.6.0 passes. No fix was attempted, and no test loses a page for it.
+A model tester then showed it with no bad pointer, by reading 8 bytes into a page that a crash had lost. The read rightly gives EFAULT after `lost_wait_ms`, but the offset is too far for all that time, so other readers got records 1, 2, 3, 3 in place of 0, 1, 2, 3, in every run. The worker's other transfers wait behind it. 0.6.0 passes. That fix is now undone, except in a process with threads whose worker has a forwarded input pipe. `test_a_short_read_that_cannot_have_its_page_never_moves_the_offset` in `spread.overtaking` fails with it. No test loses a page for this.
 
-**Untried.** Fetching the buffer's pages before the read, as the kernel did. Asking only for as much as the caller's mappings can take. That costs a look at `/proc/PID/maps` for each read.
+**Untried.** Fetching the buffer's pages before the read, as the kernel does. Asking only for as much as the caller's mappings can take. That costs a look at `/proc/PID/maps` for each read.

@@ -121,6 +121,15 @@ void HeldCalls::serve_step(const HeldCall& step, uint32_t stream) {
   files_.serve({step, file.descriptors.at(0), step.offset()});
 }
 
+// The kernel refuses a negative count. It brings a short read to RemoteFiles in one request, and has the
+// buffer's pages before it takes anything. But it looks the descriptor up again, and would read the mark of a
+// forwarded pipe that another thread had put there.
+bool HeldCalls::is_kernels_read(const HeldCall& call) const {
+  if (call.number != SYS_read || call.arguments[2] > Channel::kLargestPiece) return false;
+  return call.arguments[2] < 0 || (guest_.kinds & Guest::kInput) == 0 ||
+         os::threads_of(call.thread()).size() == 1;
+}
+
 void HeldCalls::serve_regular(const HeldCall& call, uint32_t stream, int flags) {
   const int descriptor = launch_.files[stream].descriptors.at(0);
   RemoteFiles& remote = remote_files_.value();
@@ -139,9 +148,7 @@ void HeldCalls::serve_regular(const HeldCall& call, uint32_t stream, int flags) 
         origin_.ask(call.thread(), {.verb = FileCall::Verb::CountUnread, .descriptor = descriptor},
                     [call](const FileAnswer& got) { call.answer_at(call.arguments[2], got.result); }));
   }
-  // The kernel gets only what moves nothing. It would pin the buffer, for as long as the stand-in is stopped.
-  const bool is_negative_read = call.number == SYS_read && call.arguments[2] < 0;
-  if (call.offset() ? call.offset() < 0 : is_negative_read || call.size() == 0) return call.answer();
+  if (call.offset() ? call.offset() < 0 : is_kernels_read(call) || call.size() == 0) return call.answer();
   remote.keep_open(stream, call);
   files_.serve({call, descriptor, call.offset(), call.write_flags()});
 }

@@ -31,6 +31,7 @@ class HeldCalls {
   bool serve_flags(const HeldCall& call, const OpenFile& file);
   void serve_on(const HeldCall& call, uint32_t stream);
   void serve_step(const HeldCall& step, uint32_t stream);
+  bool is_kernels_read(const HeldCall& call) const;
   void serve_regular(const HeldCall& call, uint32_t stream, int flags);
 
   const Launch& launch_;

@@ -16,7 +16,7 @@ namespace keyspan::spread {
 // nothing: a call returns once the stand-in has made it on the real file.
 //
 // The kernel tells a FUSE server of no seek. So an inherited file is a stream, whose offset is the real
-// file's, and HeldCalls serves its reads, writes and seeks. One that is opened again, as
+// file's, and HeldCalls serves its writes, seeks and some reads. One that is opened again, as
 // /dev/stdout, has its own offset as usual.
 class RemoteFiles {
  public:
