@@ -921,8 +921,6 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A node that heard only TCP lost a large message](bugs/blocked-udp-loses-messages.md)
 - [A sibling that shared memory ended before its pages were saved](bugs/sharer-ends-early.md)
 - [A handler that blocks left a loop's pages at risk](bugs/blocked-handler-risks-pages.md)
-- [Receives into segments lost messages on a node with no TCP](bugs/blocked-tcp-loses-inbox-message.md)
-- [A handler that blocks leaves a loop's pages at risk](bugs/blocked-handler-risks-pages.md)
 - [A receiver that waits for its page holds up its queue](bugs/lost-inbox-stalls-queue.md)
 - [A large read into a partly bad buffer skipped input](bugs/spread-faulting-read-skips.md)
 - [An append after a mapping exceeded a small file's size limit](bugs/spread-mapping-breaks-append.md)
