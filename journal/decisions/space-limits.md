@@ -40,7 +40,7 @@ A flag on each segment would have been simpler, but a quota would then not prote
 
 ## What is left
 - A sleeping sender is checked when it calls and charged when it wakes, so each can pass the quota by one message. Undo lists are outside it, and are [rationed apart](../bugs/two-losses-refuse-small-user.md#a-job-with-a-quota-could-not-take-a-lock).
-- A page shard keeps replaced pages until they are [a thirty-second of the live ones](../bugs/neighbours-rewrites-take-quota.md).
+- A page shard keeps replaced pages until they equal the live ones, unless memory is short. A job that fills nearly the whole cluster can be stopped by that garbage of its own.
 - The room assumes that extents spread evenly.
 - Every node hears of every space that has settings, at each change. That suits hundreds of such spaces, not the 16,384 that are allowed.
 - A node learns the settings a round trip after its admission. A program of `default` that started within it would meet the old `msgmax`.

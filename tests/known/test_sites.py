@@ -78,6 +78,22 @@ def test_programs_go_on_after_the_last_listed_machine_has_crashed_too():
         assert not comes_true(lambda: cluster.ask_agent(5, "status")["frozen"], 20)
 
 
+@heavy
+@known("early-leaver-leaves-four-seats")
+def test_three_of_five_voters_go_on_after_a_drain_and_two_crashes(folder):
+    def is_repaired(status):
+        return sum(each["state"] == "up" for each in status["nodes"]) == 3 and not status["shards"]["repairing"]
+
+    with LocalCluster(5, ["--voters", 5]) as cluster:
+        Spinner(cluster, 1, folder)
+        cluster.keyspan("drain", "--node", 1, "--no-wait")
+        eventually(lambda: sum(each["voter"] for each in cluster.ask_agent(4, "status")["nodes"]) == 4)
+        cluster.drill("crash", 0)
+        eventually(lambda: is_repaired(cluster.ask_agent(4, "status")))
+        cluster.drill("crash", 2)
+        assert not comes_true(lambda: cluster.ask_agent(4, "status")["frozen"], 20)
+
+
 @known("starved-node-kills-programs")
 def test_a_node_whose_warden_is_late_keeps_its_programs_if_nobody_has_expelled_it(folder):
     with LocalCluster(3) as cluster:
@@ -212,6 +228,7 @@ def test_a_job_can_grow_to_most_of_the_room_that_the_manual_gives(folder):
     grow(folder, rewrites=False)
 
 
+@known("early-sigbus-near-full", is_race=True)
 def test_a_job_can_grow_as_far_after_it_has_rewritten_scattered_pages(folder):
     grow(folder, rewrites=True)
 

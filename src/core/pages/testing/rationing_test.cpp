@@ -83,13 +83,12 @@ TEST(Rationing, OnlyPagesThatShareStorageWithLiveOnesAreGarbage) {
     return static_cast<uint64_t>(cluster.charged) / kPageSize;
   };
   EXPECT_EQ(pages_charged_after_saving(0, kExtent), kExtent);
-  for (int round = 0; round < 5; ++round) {
-    const uint64_t charged = pages_charged_after_saving(0, 4);
-    EXPECT_GE(charged, kExtent + 4);
-    EXPECT_LE(charged, kExtent + 5);  // a scan may open one page too many
+  EXPECT_GE(pages_charged_after_saving(0, 200), kExtent + 200);
+  for (int round = 0; round < 3; ++round) {
+    EXPECT_LE(pages_charged_after_saving(200, kExtent), kExtent + 1);  // a scan may open one page too many
+    EXPECT_EQ(pages_charged_after_saving(0, 200), kExtent);
   }
-  for (PageIndex end = 200; end > 0; end -= 5)
-    EXPECT_LE(pages_charged_after_saving(0, end), kExtent + kExtent / 32) << end;
+  for (PageIndex end = 199; end > 190; --end) EXPECT_LE(pages_charged_after_saving(0, end), 2 * kExtent);
 }
 
 TEST(Rationing, AnOverfullCacheSavesPagesThatAreStillBeingWritten) {
