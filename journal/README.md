@@ -947,3 +947,5 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A snapshot of a full cluster did not fit the same cluster](bugs/full-snapshot-does-not-restore.md)
 - [A receive into a small buffer in a segment hung its queue](bugs/small-inbox-wedges-queue.md)
 - [A drain left four voters, and two crashes froze them](bugs/early-leaver-leaves-four-seats.md)
+- [Hundreds of receives into shared pages stalled for 10 s](bugs/crowded-inboxes-stall.md)
+- [Two faults beside a hog refused a small job its undo](bugs/double-fault-refuses-undo.md)

@@ -44,3 +44,10 @@ A release on the receiver's node, or another node's access to the buffer's page,
 | Put the message back | Another receiver may have taken a later one, or a sender its room. |
 | Store before the claim | A call whose offer lapses would leave another's message in its buffer. |
 | Report success, as if the store had come just before the loss | The text is gone all the same, and a page that was handed back would be stale. |
+
+## What a tester then found
+
+In 15 crashes of a neighbour the fix lost no message, where the earlier code lost at least 7 in 6. It brought two bugs, [a hang](small-inbox-wedges-queue.md) and [a stall](crowded-inboxes-stall.md), which are fixed.
+
+With 1 ms of delay on busy cores, eighteen receivers of one type got half the throughput. Messages of up to 100 KB were about twice as slow, and ones of up to 900 KB at least three times. Beside those, a neighbour's longest wait rose from about 50 ms to between 250 and 700.
+Two records with large messages and packet loss had calls of 460 to 680 ms outside any fault, which broke the checker's rule that a call is asleep after 150 ms. That was not traced.

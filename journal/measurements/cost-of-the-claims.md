@@ -102,3 +102,19 @@ The same comparison, with bbee99ce. The output of the three single calls was cut
 | transpose | 3.32, 3.67, 3.88 | 4.13, 3.50, 3.96 |
 
 The stencil's step went from 73 ms to 90. It was 1.17 times 0.6.0's at 875c47d6 and is 1.31 times now, probably for [the packing of extents](../bugs/neighbours-rewrites-take-quota.md), which was not timed alone, and has since been undone. The pipeline's third run was not traced.
+
+## With the packing undone
+
+The same comparison, with bef24291. The manual has these rows.
+
+| | 0.6.0 | bef24291 |
+|---|---|---|
+| `semop`, p50 in µs | 132, 129, 134 | 128, 176, 137 |
+| `msgsnd` | 139, 126, 140 | 146, 159, 148 |
+| `msgrcv` | 126, 114, 124 | 184, 193, 177 |
+| a message to a blocked receiver | 432, 430, 449 | 553, 672, 606 |
+| task farm, times the kernel | 1.82, 1.76, 1.81 | 2.13, 2.25, 2.08 |
+| pipeline | 6.61, 6.76, 7.78 | 6.55, 7.42, 18.23 |
+| `stencil-fortran` | 17.57, 14.08, 16.00 | 18.63, 18.46, 12.62 |
+
+The stencil's ratio follows the kernel's time, which varied from 0.11 to 0.18 s. Its own time was 1.88 to 2.09 s before, and 2.08 to 2.29 now.

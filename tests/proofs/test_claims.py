@@ -86,7 +86,7 @@ LEAVING_HANDLERS = [(body, "SIGTERM") for body in (
     "tell(); wait(0)", 'write(1, "", 1)', 'puts("")', "putchar(0)", "semop(0, 0, 1)", "msgrcv(0, 0, 0, 0, 0)", "tell(); while (!flag)",
     "while (!flag) tell()", "flag = 1; *shared = 1", "flag = 1; flag = number / flag", "tell(); *(volatile int*)8 = 1",
     "flag = 1; time((void*)shared)",
-)] + [("tell()", "SIGFPE"), ('write(1, "", 1)', "SIGABRT"), ("((void (*)(void))shared)()", "SIGBUS")]
+)] + [("tell()", "SIGFPE"), ("tell()", "SIGABRT"), ("((void (*)(void))shared)()", "SIGBUS")]
 
 
 @pytest.mark.parametrize("flags", ["-O0", "-O2 -fstack-protector-strong"])

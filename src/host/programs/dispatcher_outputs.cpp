@@ -49,7 +49,7 @@ bool Dispatcher::can_store(sysv::CallId id, size_t bytes, bool assured) {
     has_pages ? caller_.retry_offers(id) : caller_.withdraw(id);
   };
   copier_.add({thread.payer, OutputCopier::fetch(thread.host_tid, call.ioctl->buffer, bytes, pause),
-               [this, id] { return calls_.contains(id); }, done});
+               [this, id] { return calls_.contains(id); }, done, true});
   return false;
 }
 

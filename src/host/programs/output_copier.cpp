@@ -13,6 +13,8 @@ namespace {
 
 constexpr size_t kPageSize = 4096;
 constexpr size_t kMostPerUser = 256;  // each costs a thread
+// A fetch can wait for a page that is kept for a store, on any node. So fetches never take every thread.
+constexpr size_t kMostBeforeFetch = 192;
 
 bool is_writable(pid_t host_tid, uintptr_t start, uintptr_t end) {
   for (const auto& region : x86::ahead::parse_regions(os::read_proc(host_tid, "maps"), false)) {
@@ -62,7 +64,7 @@ void OutputCopier::add(Copy copy) {
 }
 
 bool OutputCopier::start(Copy& copy) {
-  if (running_of_[copy.user] == kMostPerUser) return false;
+  if (running_of_[copy.user] >= (copy.is_fetch ? kMostBeforeFetch : kMostPerUser)) return false;
   if (!copy.begins()) return true;
   const auto outcome = std::make_shared<std::atomic<Outcome>>();
   const bool runs = pool_.run(

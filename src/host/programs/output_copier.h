@@ -20,6 +20,7 @@ class OutputCopier {
     Transfer transfer;
     std::function<bool()> begins;              // when its turn has come; false drops it
     std::function<void(bool succeeded)> done;  // from poll()
+    bool is_fetch = false;
   };
 
   static Transfer write(pid_t host_tid, uintptr_t address, Bytes data);

@@ -2,6 +2,7 @@
 
 #include "shim/ipc/calls.h"
 
+#include <atomic>
 #include <cstdarg>
 #include <utility>
 
@@ -109,7 +110,8 @@ long perform(const SystemCall& call, const Visit* visit) {
   Exchange exchange(Need::Essential, intent_of(call), visit);
   const long result = exchange_call(exchange, call);
   // For any error here, `ipcs` and `ipcrm` say "kernel not configured".
-  if (result == -EIO && asks_for_totals(call))
+  static constinit std::atomic<bool> told = false;
+  if (result == -EIO && asks_for_totals(call) && !told.exchange(true))
     warn("the totals are unknown while a shard is lost; see `keyspan status`");
   return result;
 }
