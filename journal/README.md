@@ -949,3 +949,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A drain left four voters, and two crashes froze them](bugs/early-leaver-leaves-four-seats.md)
 - [Hundreds of receives into shared pages stalled for 10 s](bugs/crowded-inboxes-stall.md)
 - [Two faults beside a hog refused a small job its undo](bugs/double-fault-refuses-undo.md)
+- [One handler spun while another told, and a crash lost unwritten pages](bugs/two-handlers-risk-pages.md)
+- [A `dup2` of a forwarded file failed another thread's `pread`](bugs/spread-dup2-gives-espipe.md)
+- [A spread worker's `sendfile` failed after its first thread had ended](bugs/spread-leaderless-splice-fails.md)
+- [A runner that was killed in a close never ended](bugs/spread-killed-closer-never-ends.md)

@@ -58,3 +58,13 @@ These ran into a time limit, or lost a lease, with over 100 threads ready to run
 | `test_threads_in_a_burst_take_turns_beside_remote_execs` | 1 of about 12 | 0 of 3 |
 
 `cli.recovery` also once waited in vain for its count of saved pages, and once for a lost shard. Both came before the wait for rest, and neither was traced.
+
+## A second look at the changed tests
+
+A model tester who wrote none of them compared the old and new forms, with mutations where in doubt.
+
+- **Restored:** the case for a handler of SIGABRT in `proofs.claims` had come to guard nothing.
+- **Looser, and kept:** `memory.short_sections` now sends fewer signals on a slow machine, and so can hide a slowdown that signals cause. `test_a_thawed_semop_fails` lets EINTR come up to 30 s late. No test that uses `LocalCluster` meets the first balancing of shards any more, and `PairedCluster` starts again after an uneven layout.
+- **As strict:** the wait for a drain in `cli.waiting_stops`. The rest were only read.
+
+Under heavy overload, with ten or more runnable threads on each core, starved nodes are expelled and these fail: `memory.postgres`, `patterns_in_bad_weather`, `a_node_crashes_while_heads_move`, the short cuts of `clients.ends`, and some cases of `memory.pinned`, `memory.page_heads` and `clients.pins`. We changed none of their limits.

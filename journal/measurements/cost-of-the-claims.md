@@ -118,3 +118,5 @@ The same comparison, with bef24291. The manual has these rows.
 | `stencil-fortran` | 17.57, 14.08, 16.00 | 18.63, 18.46, 12.62 |
 
 The stencil's ratio follows the kernel's time, which varied from 0.11 to 0.18 s. Its own time was 1.88 to 2.09 s before, and 2.08 to 2.29 now.
+
+The pipeline has a slow run now and then, in which it takes more faults and sends more. In 24 runs each, 5bc6f93d had one of 3.2 s and c1330a43 one of 2.2 s, and the rest took 1.3 to 1.7. So the kept buffers are not its cause. We saw none in six runs of 0.6.0, and did not trace it.

@@ -85,7 +85,7 @@ LEAVING_HANDLERS = [(body, "SIGTERM") for body in (
     "tell(); syscall(231, 0)", 'tell(); asm volatile("syscall" :: "a"(231))', 'errx(1, "ended")',
     "tell(); wait(0)", 'write(1, "", 1)', 'puts("")', "putchar(0)", "semop(0, 0, 1)", "msgrcv(0, 0, 0, 0, 0)", "tell(); while (!flag)",
     "while (!flag) tell()", "flag = 1; *shared = 1", "flag = 1; flag = number / flag", "tell(); *(volatile int*)8 = 1",
-    "flag = 1; time((void*)shared)",
+    "flag = 1; time((void*)shared)", "while (!flag)",
 )] + [("tell()", "SIGFPE"), ("tell()", "SIGABRT"), ("((void (*)(void))shared)()", "SIGBUS")]
 
 

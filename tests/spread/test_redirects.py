@@ -19,11 +19,23 @@ static void* send_file(void*) {
   for (int source = open("threads.so", O_RDONLY); !is_done; ++calls) sendfile(8, source, &(off_t){0}, 16);
   return 0;
 }
+static void* read_at_offset(void*) {
+  for (; !is_done; ++calls) zeros += pread(7, (char[16]){0}, 16, 0) < 0;
+  return 0;
+}
+static void* copy_and_exit(void*) {
+  usleep(100000);
+  _exit(sendfile(9, open("threads.so", O_RDONLY), 0, 16) != 16);
+}
+void copy_after_first_thread(void) {
+  pthread_create(&(pthread_t){0}, 0, copy_and_exit, 0);
+  pthread_exit(0);
+}
 // The descriptor goes to the other file and back so many times, and then stays with the other.
 int redirect(int descriptor, int other, int returns) {
   pthread_t threads[8];
   calls = is_done = zeros = 0;
-  for (int i = 0; i < 8; ++i) pthread_create(threads + i, 0, descriptor == 0 ? read_records : send_file, 0);
+  for (int i = 0; i < 8; ++i) pthread_create(threads + i, 0, descriptor == 0 ? read_records : descriptor == 7 ? read_at_offset : send_file, 0);
   for (int enough = 8 + rand() % 30; calls < enough;) usleep(50);
   int first = dup(descriptor);
   for (int i = 0; i < returns; ++i) dup2(other, descriptor), dup2(first, descriptor), usleep(10);
@@ -68,3 +80,22 @@ def test_a_dup2_beside_sendfile_does_not_hang_the_runner(cluster, folder):
         free_runners(cluster, folder)
         raise
     assert output.split() == ["0"] and places(folder) == ["away"]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: spread-dup2-gives-espipe")
+def test_a_dup2_of_a_forwarded_file_fails_no_pread(cluster, folder):
+    agree(cluster, folder, """
+        with open("data", "wb") as data: data.write(b"f" * 16)
+        wait(start('''
+        failures = 0
+        for _ in range(30): os.dup2(os.open("data", 0), 7); failures += ctypes.CDLL("./threads.so").redirect(7, 9, 0)
+        say(failures)
+        ''', lambda: os.dup2(os.open("data", os.O_RDONLY), 9)))
+    """)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: spread-leaderless-splice-fails")
+def test_sendfile_works_after_the_first_thread_has_ended(cluster, folder):
+    agree(cluster, folder, """
+        say(wait(start('ctypes.CDLL("./threads.so").copy_after_first_thread()', lambda: os.dup2(os.open("log", os.O_WRONLY | os.O_CREAT), 9))))
+    """)

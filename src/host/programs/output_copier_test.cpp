@@ -16,7 +16,7 @@ TEST(OutputCopier, FetchesThatWaitForAStoreLeaveItAThread) {
     page.wait();
     return true;
   };
-  int unfinished = 0;
+  std::atomic<int> unfinished = 0;
   const auto add = [&](OutputCopier::Transfer transfer, std::function<bool()> begins, bool is_fetch) {
     ++unfinished;
     copier.add({0, std::move(transfer), std::move(begins), [&](bool) { --unfinished; }, is_fetch});
@@ -28,7 +28,10 @@ TEST(OutputCopier, FetchesThatWaitForAStoreLeaveItAThread) {
   EXPECT_TRUE(has_begun);
 
   stored.set_value();
-  for (; unfinished > 0; std::this_thread::yield()) copier.poll();
+  while (unfinished > 0) {
+    copier.poll();
+    std::this_thread::yield();
+  }
 }
 
 }  // namespace

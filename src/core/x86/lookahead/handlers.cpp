@@ -52,7 +52,7 @@ class Survey {
       if (seen_.insert(way).second) visit(*view_.op_at(way.rip), way), --left;
     }
     effects_.are_obscure |= !pending_.empty();
-    effects_.leave |= (uses_context_ && effects_.change_anything) || has_dead_end();
+    effects_.leave |= (uses_context_ && effects_.change_anything) || may_linger();
     return effects_;
   }
 
@@ -101,12 +101,16 @@ class Survey {
     pending_.push_back(way);
   }
 
-  // As an endless loop is.
-  bool has_dead_end() const {
+  // Whether some way has a loop or a dead end. Any loop may be a wait, during which another handler tells.
+  bool may_linger() const {
+    std::map<uint64_t, int> open_ways;  // from each instruction
+    for (const auto& [target, source] : sources_) ++open_ways[source];
     std::set<uint64_t> lead_out;
     for (std::deque<uint64_t> next{kOut}; !next.empty(); next.pop_front()) {
       for (auto [source, end] = sources_.equal_range(next.front()); source != end; ++source) {
-        if (lead_out.insert(source->second).second) next.push_back(source->second);
+        if (--open_ways[source->second] != 0) continue;
+        lead_out.insert(source->second);
+        next.push_back(source->second);
       }
     }
     return std::ranges::any_of(seen_, [&](const Way& way) { return !lead_out.contains(way.rip); });
@@ -144,8 +148,6 @@ class Survey {
     if (stub->what == Do::Nothing) stub = view_.op_at(stub->rip + stub->length);
     if (stub != &op && (stub->what != Do::Jump || stub->to.type == Arg::Immediate)) {
       way.rip = op.immediate;
-      // Any loop has a jump back, and may be a wait.
-      effects_.leave |= way.has_told && op.what != Do::Call && way.rip <= op.rip;
       op.what == Do::Call ? pending_.push_back(way) : go_on(op, way);
       return true;
     }

@@ -9,8 +9,8 @@ namespace keyspan::x86::ahead {
 // Unless they leave or are obscure, each handler goes back to that code without waiting for those whom it has
 // told, or ends the process before anybody can know that it ran.
 struct HandlerEffects {
-  // By longjmp, an exception, new saved registers, a call that can wait or an endless loop. Or by any loop,
-  // crash or end after telling.
+  // By longjmp, an exception, new saved registers, a call that can wait or a loop. Or by a crash or an end
+  // after telling.
   bool leave = false;
   bool tell = false;             // anybody that they run, by a call or by a store outside their stack
   bool are_obscure = false;      // some of their code could not be followed
