@@ -953,3 +953,4 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A `dup2` of a forwarded file failed another thread's `pread`](bugs/spread-dup2-gives-espipe.md)
 - [A spread worker's `sendfile` failed after its first thread had ended](bugs/spread-leaderless-splice-fails.md)
 - [A runner that was killed in a close never ended](bugs/spread-killed-closer-never-ends.md)
+- [A handler that waited by recursion kept its proofs](bugs/recursing-handler-risks-pages.md)

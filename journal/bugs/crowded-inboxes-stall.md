@@ -8,6 +8,8 @@
 
 **Fix.** A fetch starts only while fewer than 192 of its user's threads are taken.
 
-**Test.** `OutputCopier.FetchesThatWaitForAStoreLeaveItAThread` failed without the fix. The tester's script stalled in 3 runs of 3 before. After it, 30 rounds took at most 1.3 s each. No tester has attacked this fix.
+**Test.** `OutputCopier.FetchesThatWaitForAStoreLeaveItAThread` failed without the fix. The tester's script stalled in 3 runs of 3 before. After it, 30 rounds took at most 1.3 s each.
 
 **Cost.** A user has at most 192 fetches under way on a node, in place of 256.
+
+A tester later ran 45 crowded rounds on this fix with no stall. With 192 receives waiting for a paused node's pages, the same user's receive into another segment waited too. That is in the row `lost-inbox-stalls-queue`.

@@ -6,6 +6,6 @@
 
 **Fix.** Any loop in any handler stops proofs. It is found as a cycle, since a jump back may be a tail call. That replaces the rules for endless loops and for jumps after telling.
 
-**Test.** The handler `while (!flag)` in `proofs.claims` failed without the fix. The tester's script now loses no page. No tester has attacked this fix.
+**Test.** The handler `while (!flag)` in `proofs.claims` failed without the fix. The tester's script now loses no page. A tester then found [two more ways to wait](recursing-handler-risks-pages.md).
 
 **Cost.** A program with a loop in a handler loses its fast writes.

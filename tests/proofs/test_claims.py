@@ -85,7 +85,7 @@ LEAVING_HANDLERS = [(body, "SIGTERM") for body in (
     "tell(); syscall(231, 0)", 'tell(); asm volatile("syscall" :: "a"(231))', 'errx(1, "ended")',
     "tell(); wait(0)", 'write(1, "", 1)', 'puts("")', "putchar(0)", "semop(0, 0, 1)", "msgrcv(0, 0, 0, 0, 0)", "tell(); while (!flag)",
     "while (!flag) tell()", "flag = 1; *shared = 1", "flag = 1; flag = number / flag", "tell(); *(volatile int*)8 = 1",
-    "flag = 1; time((void*)shared)", "while (!flag)",
+    "flag = 1; time((void*)shared)", "while (!flag)", "if (!flag) handle(number), (void)flag",
 )] + [("tell()", "SIGFPE"), ("tell()", "SIGABRT"), ("((void (*)(void))shared)()", "SIGBUS")]
 
 
@@ -94,3 +94,10 @@ LEAVING_HANDLERS = [(body, "SIGTERM") for body in (
 def test_nothing_is_claimed_beside_a_handler_that_can_tell_and_not_go_back(handler, flags, tmp_path):
     run_checked(["gcc", "-w", *flags.split(), "-x", "c", "-", "-o", tmp_path / "handled"], input=HANDLED % handler)
     assert (judge([tmp_path / "handled"])["claims"] > 0) == (handler in SAFE_HANDLERS)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: faulting-handler-risks-pages")
+def test_nothing_is_claimed_beside_a_handler_whose_fault_can_repeat_for_ever(tmp_path):
+    source = HANDLED.replace("int main", "void ignore(int number) {}\nint main") % ("volatile int ratio = number / flag", "SIGFPE, ignore), signal(SIGTERM")
+    run_checked(["gcc", "-w", "-O2", "-x", "c", "-", "-o", tmp_path / "handled"], input=source)
+    assert judge([tmp_path / "handled"])["claims"] == 0

@@ -148,7 +148,7 @@ class Survey {
     if (stub->what == Do::Nothing) stub = view_.op_at(stub->rip + stub->length);
     if (stub != &op && (stub->what != Do::Jump || stub->to.type == Arg::Immediate)) {
       way.rip = op.immediate;
-      op.what == Do::Call ? pending_.push_back(way) : go_on(op, way);
+      go_on(op, way);
       return true;
     }
     if (stub->to.type == Arg::Memory && is_static(*stub))
@@ -171,7 +171,7 @@ class Survey {
   std::vector<Span>& stored_;
   std::set<Way> seen_;
   std::deque<Way> pending_;
-  std::multimap<uint64_t, uint64_t> sources_;  // the instructions that lead to each one, within a function
+  std::multimap<uint64_t, uint64_t> sources_;  // the instructions that lead to each one
   HandlerEffects effects_;
   bool uses_context_ = false;
 };

@@ -1,0 +1,15 @@
+# A handler that waited by recursion kept its proofs
+
+**Found by** a model tester, as a gap in [the fix for handlers that loop](two-handlers-risk-pages.md). A handler waited by recursion, or told and then overflowed its stack. A crash lost 512 to 2,303 pages that the interrupted loop never wrote, in 3 runs of 3 for each way.
+
+**Cause.** A call made no edge in the graph in which the prover looks for cycles.
+
+**Fix.** It does now. No tester has attacked this fix.
+
+**Test.** The handler that calls itself, in `proofs.claims`, failed without the fix. The tester's three recursive handlers now lose no such page.
+
+**Cost.** A recursive handler costs its program the fast writes.
+
+## What is left
+
+This is `faulting-handler-risks-pages`. A handler's fault repeats for ever if the fault's own handler just returns, and the prover sees no loop in that. The tester lost 1,535 pages so. No fix was built; one is to allow no proof beside a crash handler that can return. `test_nothing_is_claimed_beside_a_handler_whose_fault_can_repeat_for_ever` is expected to fail. Its first form used SIGSEGV and hung, probably because the judge needs that signal.
