@@ -5,7 +5,7 @@
 # make everything  also builds the tests and benchmarks
 # make check       runs the quickest broad tests, in about two minutes
 # make test        runs the tests (TESTS=REGEX picks some)
-# make release-check  tries the packages on other distributions' libraries, and boots other kernels
+# make release-check  tries the packages on other distributions' libraries, boots other kernels, and lints each file alone
 # make sanitize    runs tests and fuzzers under ASan, UBSan and TSan (make fuzz: the part that CI runs)
 # make lint        checks format, clang-tidy, Python types and shell scripts
 # make deps        installs the Debian packages for the tests and checks; each target installs its own when it must
@@ -22,7 +22,7 @@ need = @packaging/install-deps $(1:%=packaging/deps/%.txt)
 PROGRAMS := keyspan keyspand keyspan_shim imaging
 
 export KEYSPAN_BUILD := $(abspath $(BUILD))
-CONFIGURE := cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
+CONFIGURE := cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING -DKEYSPAN_AGENT=optimised $(CMAKE_OPTIONS)
 
 .PHONY: programs demo deb rpm tarball install everything check test release-check sanitize fuzz lint deps clean
 .NOTPARALLEL:
@@ -54,7 +54,7 @@ install: programs
 everything:
 	$(call need,build test)
 	$(CONFIGURE)
-	cmake --build $(BUILD) -j $(JOBS)
+	cmake --build $(BUILD) -j $(JOBS) $(if $(TARGETS),--target $(TARGETS))
 
 check: TESTS = ^(unit|sim|conformance|differential|history|upgrade|manual)
 check: test
@@ -66,6 +66,7 @@ release-check: everything
 	$(call need,rpm release)
 	/usr/bin/python3 -B -m pytest -v tests/release
 	KEYSPAN_HEAVY=1 /usr/bin/python3 -B -m pytest -v tests/known
+	$(MAKE) lint BUILD=$(BUILD)-apart CMAKE_OPTIONS=-DKEYSPAN_JOINED=OFF
 
 sanitize:
 	$(call need,sanitize)

@@ -1,3 +1,4 @@
+find_package(cereal REQUIRED)
 find_package(CLI11 REQUIRED)
 keyspan_library(bench absl::random_random cereal::cereal fmt::fmt nlohmann_json::nlohmann_json hiredis
   Threads::Threads)
@@ -23,3 +24,8 @@ keyspan_test(bench.self_check CORES 4 COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run al
 keyspan_test(bench.workers CORES 2 COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run workers --quick --brief --on keyspan)
 
 add_subdirectory(programs)
+
+add_custom_target(benchmarks)
+add_dependencies(benchmarks sysv-bench held-floor imaging faults-weather programs keyspan keyspand keyspan_shim)
+keyspan_test(bench.headline CORES 4 COMMAND ${PYTEST} ${CMAKE_CURRENT_SOURCE_DIR}/headline_test.py)
+keyspan_test(bench.machines CORES 2 COMMAND ${PYTEST} ${CMAKE_CURRENT_SOURCE_DIR}/machines_test.py)

@@ -88,6 +88,7 @@ int run_command(int argc, char** argv) {
   app.add_option("--seed", launch.seed, "Repeat a run's traffic; node 0's value counts");
   app.add_option("--peer-ports", options.peer_ports, "Use these Redis or Valkey primaries on loopback");
   app.add_flag("--safe-pops", options.safe_pops, "Make the peer replicate a pop that had to wait");
+  app.add_flag("--even-sets", options.even_sets, "For requests: all sets are equally busy");
   app.add_flag("--no-writes", options.no_writes, "For requests: no lock guards a write to a page");
   app.add_option("--keys", options.keys,
                  "Keys for the sets and then the queues of semop, messages and handoff");

@@ -32,6 +32,7 @@ class Settings:
     peer: str
     up_options: list[str]
     timeout: float
+    binaries: Path = BIN  # Of the benchmarks' own programs.
 
 
 @dataclass(frozen=True)
@@ -55,28 +56,33 @@ def measure(scenario: Scenario, target: Target, shards: int, settings: Settings)
         tempfile.TemporaryDirectory(prefix="keyspan-bench-") as name,
         _machines(scenario, target, settings, Path(name)) as machines,
     ):
-        folder = Path(name)
-        if scenario.program == "imaging":
-            return _imaging(machines, scenario, settings, folder)
-        if scenario.program == "launch":
-            return _launch(machines)
-        if scenario.program == "static":
-            return _static(machines)
-        if scenario.program == "idle":
-            return _idle(machines, settings)
-        program = scenario.program if target == "keyspan" else scenario.reference_program or scenario.program
-        options: list[Word] = [program]
-        # Three nodes, as in a quick run, leave two callers no remote chain.
-        if isinstance(machines, LocalCluster) and scenario.remote_home and scenario.nodes >= 2 * scenario.processes + 4:
-            kind, count = ("set", scenario.sets) if program.endswith("semop") else ("queue", scenario.queues)
-            keys = remote_keys(machines, scenario.processes, kind, count, settings.seed, scenario.receiver_seat)
-            options += ["--keys", *keys]
-        if target == "peer":
-            options += ["--peer-ports", *start_peer(machines, settings.peer, shards, folder)]
-        figures = _sysv_bench(machines, scenario, settings, [*options, *scenario.options])
-        if scenario.program == "hot" and isinstance(machines, LocalCluster):
-            figures["moves_a_page_a_second"] = _page_moves(machines) / HOT_PAGES / (settings.seconds + HOT_WARM_UP)
-        return Measurement(figures)
+        return measure_on(machines, scenario, target, shards, settings, Path(name))
+
+
+def measure_on(
+    machines: Machines, scenario: Scenario, target: Target, shards: int, settings: Settings, folder: Path
+) -> Measurement:
+    if scenario.program == "imaging":
+        return _imaging(machines, scenario, settings, folder)
+    if scenario.program == "launch":
+        return _launch(machines)
+    if scenario.program == "static":
+        return _static(machines)
+    if scenario.program == "idle":
+        return _idle(machines, settings)
+    program = scenario.program if target == "keyspan" else scenario.reference_program or scenario.program
+    options: list[Word] = [program]
+    # Three nodes, as in a quick run, leave two callers no remote chain.
+    if isinstance(machines, LocalCluster) and scenario.remote_home and scenario.nodes >= 2 * scenario.processes + 4:
+        kind, count = ("set", scenario.sets) if program.endswith("semop") else ("queue", scenario.queues)
+        keys = remote_keys(machines, scenario.processes, kind, count, settings.seed, scenario.receiver_seat)
+        options += ["--keys", *keys]
+    if target == "peer":
+        options += ["--peer-ports", *start_peer(machines, settings.peer, shards, folder)]
+    figures = _sysv_bench(machines, scenario, settings, [*options, *scenario.options])
+    if scenario.program == "hot" and isinstance(machines, LocalCluster):
+        figures["moves_a_page_a_second"] = _page_moves(machines) / HOT_PAGES / (settings.seconds + HOT_WARM_UP)
+    return Measurement(figures)
 
 
 def _page_moves(cluster: LocalCluster) -> int:
@@ -126,7 +132,7 @@ def _imaging(machines: Machines, scenario: Scenario, settings: Settings, folder:
 def _sysv_bench(machines: Machines, scenario: Scenario, settings: Settings, options: list[Word]) -> Figures:
     processes = 1 if options[0] == "tcp" else scenario.processes
     command = [
-        BIN / "sysv-bench",
+        settings.binaries / "sysv-bench",
         *options,
         f"--nodes={machines.nodes}",
         f"--processes={processes}",
@@ -166,4 +172,4 @@ def _await_success(nodes: list[subprocess.Popen[str]], deadline: float, meanwhil
         if meanwhile:
             meanwhile()
         time.sleep(0.1)
-    raise CommandFailed("sysv-bench ran out of time")
+    raise TimeoutError("sysv-bench ran out of time")

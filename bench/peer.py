@@ -1,14 +1,13 @@
 """The store that a rewrite would use: Redis or Valkey primaries, each with one replica."""
 
 import socket
-import subprocess
-import time
 from contextlib import ExitStack
 from pathlib import Path
 
-from localcluster import CommandFailed, Machines
+from localcluster import CommandFailed, Machines, eventually
 
 LOOPBACK = "127.0.0.1"
+READY = "Ready to accept connections"
 SETTINGS = ["--bind", LOOPBACK, "--save", "", "--appendonly", "no", "--repl-diskless-sync-delay", "0"]
 
 
@@ -19,7 +18,12 @@ def start_peer(machines: Machines, server: str, shards: int, folder: Path) -> li
 
     def start(port: int, *role: str) -> None:
         command = [server, "--port", str(port), "--dbfilename", f"{port}.rdb", *SETTINGS, *role]
-        _await_listener(machines.start(0, command, cwd=folder, stdout=subprocess.DEVNULL), port)
+        log = folder / f"{port}.log"
+        with log.open("w") as output:
+            started = machines.start(0, command, cwd=folder, stdout=output)
+        eventually(lambda: started.poll() is not None or READY in log.read_text(), what="the peer")
+        if started.poll() is not None:
+            raise CommandFailed("the peer did not start: install redis-server, or name a server with --peer")
 
     for primary, replica in zip(primaries, replicas):
         start(primary)
@@ -32,14 +36,3 @@ def _free_ports(count: int) -> list[int]:
         sockets = [held.enter_context(socket.create_server((LOOPBACK, 0))) for _ in range(count)]
         ports = [listener.getsockname()[1] for listener in sockets]
     return ports
-
-
-def _await_listener(server: subprocess.Popen[str], port: int) -> None:
-    deadline = time.monotonic() + 30
-    while server.poll() is None and time.monotonic() < deadline:
-        try:
-            socket.create_connection((LOOPBACK, port)).close()
-            return
-        except ConnectionRefusedError:
-            time.sleep(0.02)
-    raise CommandFailed("the peer did not start: install redis-server, or name a server with --peer")

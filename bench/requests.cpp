@@ -88,7 +88,8 @@ class Job {
 
   // A third of the turns take two locks in one step. Returns whether it wrote.
   bool take_turn() {
-    const int set = pick_set_(run_.random);
+    const int set =
+        run_.options.even_sets ? static_cast<int>(run_.random() % sets_.size()) : pick_set_(run_.random);
     const auto lock = static_cast<unsigned short>(run_.random() % kLocksPerSet);
     const size_t count = run_.random() % 3 == 0 ? 2 : 1;
     const auto change = [&](short by) {

@@ -31,6 +31,7 @@ struct Options {
   bool own_objects = false;
   bool safe_pops = false;
   bool no_writes = false;
+  bool even_sets = false;
   bool each_process = false;
   std::vector<int> peer_ports;  // Empty for System V.
 };

@@ -35,6 +35,9 @@ class Scenario:
 SCENARIOS = {
     "semop": Scenario("latency of a 3-semaphore SEM_UNDO semop", "semop", 1, "peer", remote_home=True),
     "msgsnd": Scenario("latency of a 256-byte msgsnd and msgrcv", "messages", 1, "peer", remote_home=True),
+    "msgsnd-head": Scenario(
+        "the same, with each head on the caller's node", "messages", 1, "peer", remote_home=True, receiver_seat=0
+    ),
     "semop-paced": Scenario("the same semop, with 1 ms between calls", "paced-semop", 1, "peer", remote_home=True),
     "msgsnd-paced": Scenario("the same messages, with 1 ms between calls", "paced-messages", 1, "peer", remote_home=True),
     "call-floor": Scenario(
@@ -62,6 +65,7 @@ SCENARIOS = {
     "mix": Scenario("the customer's load, open loop", "mix", 900, "peer", nodes=150),
     "requests": Scenario("the same load, with servers, real locks and page writes", "requests", 900, "kernel", nodes=150),
     "requests-no-writes": Scenario("the same without its page writes", "requests", 900, "kernel", nodes=150, options=("--no-writes",)),
+    "requests-even": Scenario("the same with its writes, but no hot set", "requests", 900, "kernel", nodes=150, options=("--even-sets",)),
     "workers": Scenario("a job whose 8 processes each fork 500 workers", "workers", 8, "kernel", one_process_a_node=True, workers=500),
     "idle": Scenario("an idle agent's cost", "idle", 0, "keyspan", nodes=150),
     "create-race": Scenario("900 exclusive creates of one key", "create-race", 900, "kernel"),

@@ -20,6 +20,9 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [Moving a head to its caller](decisions/moving-heads.md)
 - [Putting a page shard's head at its writer](decisions/heads-at-writers.md)
 - [Moving a hot shard off a slow machine](decisions/leaving-slow-machines.md)
+- [Relieving a slow node of its shards](decisions/relieving-slow-nodes.md)
+- [Reporting lost pages, and a job's own wait for them](decisions/reporting-lost-pages.md)
+- [Mending a lost packet in a few round trips](decisions/tail-probes.md)
 - [Short critical sections, and copies of pinned pages](decisions/short-critical-sections.md)
 - [Walks through pinned pages, and proofs for readers](decisions/walks-and-readers.md)
 
@@ -54,12 +57,14 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [Ids and cluster-wide limits](decisions/ids-and-limits.md)
 - [Creation allowances](decisions/creation-allowances.md)
 - [Lending the key table](decisions/lending-keys.md)
+- [A thread answers its own gets](decisions/gets-without-the-agent.md)
 - [Listing only the slots in use](decisions/listing-slots.md)
 - [Key spaces](decisions/key-spaces.md)
 - [Limits and memory for each key space](decisions/space-limits.md)
 - [Snapshots of a key space](decisions/snapshots.md)
 - [How a thread sleeps in a call](decisions/sleeping-in-a-call.md)
 - [Letting the kernel hold each caller](decisions/held-calls.md)
+- [Held calls are decided in core](decisions/held-calls-in-core.md)
 - [A threaded program's `semop` slept on after a brief stop](bugs/brief-stop-gives-no-eintr.md)
 - [A crowd at one object](decisions/crowds.md)
 - [A segment's statistics](decisions/segment-statistics.md)
@@ -68,6 +73,8 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [A step that tells nobody anything waits for the next packet](decisions/silent-steps-wait.md)
 - [Unlocking without waiting](decisions/unlock-permits.md)
 - [Barriers, and long lines at a lock](decisions/barriers-and-long-lines.md)
+- [A waker waits until its sleeper's node has looked](decisions/waker-waits-for-the-look.md)
+- [A queue's head receives in one round trip](decisions/the-head-pledges.md)
 
 ### Processes
 
@@ -78,6 +85,9 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [Thread ids without the pid-namespace ioctl](decisions/thread-ids.md)
 - [Another node's process in /proc](decisions/other-nodes-in-proc.md)
 - [Ending a job whose programs are in a child cgroup](decisions/ending-a-job.md)
+- [Every forwarded file is a FUSE stream](decisions/spread-streams.md)
+- [Serving other nodes' `/proc/PID` through FUSE](decisions/copies-of-proc.md)
+- [Refusing a Slurm job that uses one key in two spaces](decisions/one-key-in-a-slurm-job.md)
 
 ### Catching calls
 
@@ -91,6 +101,9 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [One key for one path](decisions/one-key-for-one-path.md)
 - [One device number for one file system](decisions/device-numbers.md)
 - [Why each difference from Linux remains](decisions/why-each-difference.md)
+- [Files on NFS follow the System V calls](decisions/network-files.md)
+- [A machine's own lock may not stand in for the cluster's](decisions/split-locks.md)
+- [Decoding each libc once on a node](decisions/decoding-libc-once.md)
 
 ### Pages
 
@@ -99,6 +112,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [Saving quiet pages without slowing steady writers](decisions/saving-quiet-pages.md)
 - [Saving pages before a release](decisions/saving-before-release.md)
 - [What a release leaves out](decisions/sparing-neighbours.md)
+- [Short sections, work areas and cliffs](decisions/sections-and-work-areas.md)
 - [Removing three settings that lost announced data](decisions/removing-unsafe-settings.md)
 - [Tiles under a lock](decisions/tiles-under-a-lock.md)
 - [Holding write-ahead to the manual](decisions/bounding-write-ahead.md)
@@ -107,11 +121,18 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [Private runs](decisions/private-runs.md)
 - [Strict or lazy saves for each segment](decisions/lazy-segments.md)
 - [Threads and variables at hot pages](decisions/threads-and-variables-at-hot-pages.md)
+- [One rule for lazy segments](decisions/one-lazy-rule.md)
+- [Guesses for lazy jobs, and those that help strict ones](decisions/guesses-for-lazy-jobs.md)
 - [Working sets](decisions/working-sets.md)
 - [Proving what a thread will write](decisions/proving-a-loops-writes.md)
 - [Cheaper proofs, and summaries of loops](decisions/summaries-of-loops.md)
+- [Scouts: running a thread's code ahead on copies](decisions/scouts.md)
 - [Reserved pages: the road not taken](decisions/reserved-pages.md)
+- [The gate that was not built](decisions/the-gate.md)
 - [Reading a model at random](decisions/random-reads.md)
+- [Latches before signals' handlers](decisions/latches-before-handlers.md)
+- [Keeping a page from a dead machine that only waited for it](decisions/asking-waiting-writers.md)
+- [Restoring lost pages only when a kill could have left the result](decisions/exact-restores.md)
 
 ### The pager
 
@@ -131,6 +152,8 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [Turns for threads that run flat out](decisions/turns-for-bursts.md)
 - [Hot pages under a lock](decisions/hot-pages-under-a-lock.md)
 - [Progress on hot pages, with fewer mechanisms](decisions/progress-on-hot-pages.md)
+- [One visit for a whole burst of stores](decisions/scripts-for-bursts.md)
+- [Serving a visit on the visitor's own core](decisions/escorts.md)
 
 ### A node
 
@@ -138,18 +161,26 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [Keeping pids inside a node's range](decisions/pid-ranges.md)
 - [Entering a node](decisions/entering-a-node.md)
 - [Spreading a suite's workers](decisions/spreading-workers.md)
+- [Moving forked children](decisions/moving-forked-children.md)
 - [Polling for a spread worker's next call](decisions/polling-for-forwarded-calls.md)
 - [Guarding the agent against its own users](decisions/guarding-the-agent.md)
 - [Bringing ssh logins into Keyspan](decisions/ssh-logins.md)
 - [Packaging and stopping](decisions/packaging.md)
 - [One build for other distributions](decisions/one-build-for-other-distributions.md)
 - [Profiling a job](decisions/profiling-a-job.md)
+- [Explaining a job: wall time, causes and remedies](decisions/explaining-a-job.md)
 
 ### Speed
 
 - [Fast calls: polling and previews](decisions/polling-and-previews.md)
+- [Polling through steady traffic, and naps in a crowd](decisions/polling-and-naps.md)
+- [What limits the customer's load, and what each call could be spared](decisions/what-limits-the-load.md)
+- [An optimised build of the agent](decisions/an-optimised-agent.md)
+- [What a byte costs on a connection](decisions/cost-of-a-byte.md)
 - [Packets are what a hot object costs](decisions/packets.md)
 - [What is left of a call is waking cores](decisions/waking-cold-cores.md)
+- [Mapping, punching and saving off the loop](decisions/page-workers.md)
+- [Helper threads for a full loop](decisions/shard-loops.md)
 - [Keeping misses ahead of bulk](decisions/misses-and-bulk.md)
 
 ### Evidence
@@ -159,6 +190,9 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [A seeded simulator of whole clusters](decisions/simulator.md)
 - [Checks that a redesign can lean on](decisions/checks-for-redesigns.md)
 - [Checking real histories without a search](decisions/history-checker.md)
+- [Trying to refute the arguments for 25 known issues](decisions/refuting-known-issues.md)
+- [Guarding speed by counts](decisions/guarding-speed-by-counts.md)
+- [Benchmarks that look like real code](decisions/benchmarks-like-real-code.md)
 - [Folders and words](decisions/folders-and-words.md)
 
 ## Measurements
@@ -176,6 +210,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [A job on 1,000 simulated nodes and 400 local ones](measurements/before-1000-machines.md)
 - [The figures of 0.3.0](measurements/figures-of-0.3.0.md)
 - [The figures of 0.4.0](measurements/figures-of-0.4.0.md)
+- [The figures of 0.6.0 and 0.7.0, beside their goals](measurements/figures-of-0.6.0.md)
 - [Whole programs in 0.6.0](measurements/programs-in-0.6.0.md)
 - [The final check](measurements/final-check.md)
 - [Hunting unlisted differences](measurements/hunting-unlisted-differences.md)
@@ -205,11 +240,17 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [Checking the promises with lent keys and crowds](measurements/checking-loans-and-crowds.md)
 - [Checking the promises of 0.6.0, and a soak](measurements/checking-0.6.0.md)
 - [Checking the promises about shared memory](measurements/checking-the-page-path.md)
+- [The headline table for baseline, 0.7.0 and the build with latches](measurements/headline-of-three-builds.md)
+- [The headline table for the optimised agent, which stopped under load](measurements/headline-of-the-optimised-agent.md)
+- [The headline table after the lazy rule and the optimised agent](measurements/headline-after-the-lazy-rule.md)
+- [Where the imaging job's time goes on 150 machines](measurements/where-the-time-goes.md)
+- [150 machines, after the work on calls and pages](measurements/150-machines-again.md)
+- [The headline table after the work on calls and pages](measurements/headline-after-the-work-on-calls.md)
 
 ## Bugs
 
 One file for each bug found since 0.4.0: who found it, its cause, the fix, its test and its cost. All testers are models.
-There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0's](bugs/verdicts-on-0.5.0.md), and an account of [weak tests](bugs/weak-tests.md).
+There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md), [on 0.5.0's](bugs/verdicts-on-0.5.0.md) and [on 0.7.0's](bugs/verdicts-on-0.7.0.md), and an account of [weak tests](bugs/weak-tests.md).
 
 | Bug | What went wrong |
 |---|---|
@@ -283,6 +324,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [early-wrapper-passes-shim](bugs/early-wrapper-passes-shim.md) | A preloaded wrapper that is called very early passes the shim by |
 | [eintr-without-handler](bugs/eintr-without-handler.md) | Calls gave EINTR in a program without handlers |
 | [epilog-removes-running-job](bugs/epilog-removes-running-job.md) | One node's epilog removed the objects of tasks that still ran |
+| [escorts-leak-timers](bugs/escorts-leak-timers.md) | Escorts leaked timers until their agent crashed |
 | [exec-deadlock](bugs/exec-deadlock.md) | `exec` in a threaded program hung its agent for ever |
 | [exec-killed-by-wake](bugs/exec-killed-by-wake.md) | Keyspan's wake signal killed a program that a second thread had just executed |
 | [exit-many-attachments](bugs/exit-many-attachments.md) | Workers with many attachments got their node expelled |
@@ -296,6 +338,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [file-lock-refused-needlessly](bugs/file-lock-refused-needlessly.md) | Locks that guarded no segment were refused |
 | [file-lock-splits](bugs/file-lock-splits.md) | A lock in or on a local file was silently one for each machine |
 | [first-inline-call-eintr](bugs/first-inline-call-eintr.md) | A dynamic program's first inline system call can give EINTR |
+| [flag-passes-private-buffer](bugs/flag-passes-private-buffer.md) | A flag in a hot page was seen before the private buffer that it announced |
 | [flock-misses-alarm](bugs/flock-misses-alarm.md) | An alarm did not end the wait for a file lock |
 | [force-council-does-nothing](bugs/force-council-does-nothing.md) | `force-council` silently failed if half of the other nodes had died with the voters |
 | [force-council-false-success](bugs/force-council-false-success.md) | `force-council` reported a leader, though none formed |
@@ -335,9 +378,19 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [heads-stay-beside-a-hog](bugs/heads-stay-beside-a-hog.md) | No head moved to a node on which a user was stopped for memory |
 | [heard-call-misses-latecomer](bugs/heard-call-misses-latecomer.md) | A count or a value showed a process that had died |
 | [held-call-follows-claim](bugs/held-call-follows-claim.md) | A slow agent carried out the call of a thread that a debugger held |
+| [held-handler-sends-ticks-elsewhere](bugs/held-handler-sends-ticks-elsewhere.md) | A waiting handler sent its timer's ticks to other threads |
 | [hidepid-refuses-reply](bugs/hidepid-refuses-reply.md) | Under hidepid, a reply to another node's signal gave EPERM |
 | [hook-jump-kills-threads](bugs/hook-jump-kills-threads.md) | Loading UCX killed a thread that was in `free` |
 | [hop-counts-flake](bugs/hop-counts-flake.md) | Three scenarios that count hops failed for a few seeds in a thousand |
+| [padding-stops-agent](bugs/padding-stops-agent.md) | Clang's build of the agent stopped on Linux 6.18, for padding that was not zero |
+| [first-attach-ended-once](bugs/first-attach-ended-once.md) | The kernel can report the agent's hang-up ahead of its answer |
+| [quick-ticks-pile-up](bugs/quick-ticks-pile-up.md) | Quick ticks piled up on the stack of a handler that waited |
+| [group-signal-outruns-witness](bugs/group-signal-outruns-witness.md) | A signal for a worker's new group could miss its children |
+| [late-proofs-cost-misses](bugs/late-proofs-cost-misses.md) | Putting off proofs in critical sections put a program over its count |
+| [head-moves-needed-speed](bugs/head-moves-needed-speed.md) | A fault test's heads moved only on a quick machine |
+| [cgroup-counts-reaped-process](bugs/cgroup-counts-reaped-process.md) | A unit test took a cgroup for empty once its process was reaped |
+| [lap-of-pids-neared-its-limit](bugs/lap-of-pids-neared-its-limit.md) | A test that forks through all the pids came near its time limit |
+| [signal-tests-raced-thread-starts](bugs/signal-tests-raced-thread-starts.md) | Two tests of signals on a hot page failed now and then, on the bare kernel too |
 | [hot-page-holds-sigterm](bugs/hot-page-holds-sigterm.md) | SIGTERM did not end a process at a hot page whose shard was cut off |
 | [hot-page-misses-outside-write](bugs/hot-page-misses-outside-write.md) | A thread at a hot page missed a write to its own memory |
 | [huge-page-hides-transfer](bugs/huge-page-hides-transfer.md) | A transfer into a huge page could go unseen |
@@ -363,6 +416,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [last-listed-stop-freezes](bugs/last-listed-stop-freezes.md) | After the last listed machine was restarted, the council waited for a forgotten one |
 | [late-clear-pages](bugs/late-clear-pages.md) | A late `clear-pages` could clear a later loss |
 | [late-control](bugs/late-control.md) | A creation, removal, setting or last pid took effect after its process's death was seen |
+| [late-handler-meets-next-tick](bugs/late-handler-meets-next-tick.md) | A handler that had waited met its timer's next tick |
 | [late-hot-write](bugs/late-hot-write.md) | A write to a hot page landed after its process's death was seen |
 | [late-remove-wipes-pages](bugs/late-remove-wipes-pages.md) | A killed process's MADV_REMOVE wiped what the next holder of its lock wrote |
 | [late-request](bugs/late-request.md) | A request that came after its segment's free aborted the agent |
@@ -404,7 +458,9 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [inexact-statistics](bugs/inexact-statistics.md) | Attempts at exact shm_nattch, shm_lpid and shm_rss |
 | [late-crash-passes-end](bugs/late-crash-passes-end.md) | A crashed machine's undo went before an end that had been seen earlier |
 | [parked-sleeper-loses-place](bugs/parked-sleeper-loses-place.md) | A sleeper lost its turn just after a signal that it ignored |
+| [sanitizer-puts-off-one-shot](bugs/sanitizer-puts-off-one-shot.md) | ThreadSanitizer put off a handler that it never sees on Linux |
 | [script-misses-listing](bugs/script-misses-listing.md) | Scripts could not open /proc/sysvipc |
+| [nested-run-cannot-mount](bugs/nested-run-cannot-mount.md) | `keyspan run` failed under another `keyspan run` |
 | [nested-run-kills-server](bugs/nested-run-kills-server.md) | Ending a nested run as it started killed earlier runs' programs |
 | [new-advice](bugs/new-advice.md) | Newer advice removed nothing, or never returned |
 | [new-node-looks-dead](bugs/new-node-looks-dead.md) | A node that was cut off for a moment said that a live process did not exist |
@@ -456,6 +512,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [release-passes-slow-aio](bugs/release-passes-slow-aio.md) | A release passes a written page that stays pinned |
 | [release-storm-expels](bugs/release-storm-expels.md) | Many releases at once got a node expelled |
 | [released-pages](bugs/released-pages.md) | A crash lost pages that a program had finished and announced |
+| [relief-moves-tests-shards](bugs/relief-moves-tests-shards.md) | Tests' brief cuts got their victim relieved |
 | [remote-cmdline-has-no-end](bugs/remote-cmdline-has-no-end.md) | Seeking the end of another node's `cmdline` gave EINVAL |
 | [remote-drain-waits](bugs/remote-drain-waits.md) | A drain from another node waited for ever on a stuck last save |
 | [remote-exe-has-wrong-inode](bugs/remote-exe-has-wrong-inode.md) | Another node's /proc/PID/exe had a made-up inode |
@@ -513,6 +570,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 | [spin-livelock](bugs/spin-livelock.md) | A spin lock never reached another node if its holder locked again at once |
 | [spin-lock-out-of-order](bugs/spin-lock-out-of-order.md) | A spin lock behind a global pointer no longer passed in order |
 | [spread-output](bugs/spread-output.md) | A spread worker's output came late, torn or not at all |
+| [spread-limits-follow-memory](bugs/spread-limits-follow-memory.md) | Workers stayed at home beside machines with less memory |
 | [spread-locks-and-copies](bugs/spread-locks-and-copies.md) | A spread worker's locks excluded nobody, and copied descriptors kept the weak rules |
 | [spread-handler-breaks-pread](bugs/spread-handler-breaks-pread.md) | A spread worker with a shared log got EINTR from its own data file |
 | [spread-close-unlocks-late](bugs/spread-close-unlocks-late.md) | A spread worker's `close` frees an `flock` late |
@@ -760,6 +818,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A restored segment became its first reader's](bugs/restored-segment-changes-maker.md)
 - [A stray program was killed with no message](bugs/stray-dies-unexplained.md)
 - [What claims and stricter proofs cost](measurements/cost-of-the-claims.md)
+- [The whole suite: crashes, and what fills its agents' loops](measurements/suite-crashes-and-loop.md)
 - [A spread worker that signalled its crashed master never ended](bugs/orphan-kill-deadlocks.md)
 - [Senders to a full queue got ENOMEM in place of sleep](bugs/blocked-senders-get-enomem.md)
 - [Programs were killed for page tables that they no longer had](bugs/detached-tables-kill.md)
@@ -788,6 +847,9 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A SIGKILL for a spread worker's old group ended it after `setsid`](bugs/spread-old-group-kills.md)
 - [`ps -p` listed a spread worker twice on its own node](bugs/spread-ps-lists-twice.md)
 - [A spread worker sees no sender in some signals from its own node](bugs/spread-signal-has-no-sender.md)
+- [A nested worker's `kill(0)` missed the master](bugs/spread-nested-group-signal-stops.md)
+- [An append to `/dev/stderr` gave a spread worker SIGXFSZ](bugs/spread-append-exceeds-limit.md)
+- [A failed move killed the other programs of its new node](bugs/moved-children-share-a-cgroup.md)
 - [SIGTSTP stopped a spread worker in an orphaned group for good](bugs/spread-tstp-stops-orphan.md)
 - [A count of hops failed for one seed in 250](bugs/hop-count-met-a-slow-disk.md)
 - [`pgrep -P` silently missed a spread worker's children](bugs/spread-children-unseen.md)
@@ -898,7 +960,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A slow fill waited for every page](bugs/slow-fill-loses-proof.md)
 - [`ftok` found a file that had been removed](bugs/ftok-finds-removed-file.md)
 - [A listing's link outlived its semaphore](bugs/listing-blocks-semaphore-name.md)
-- [Calls that block during a move can lose their order](bugs/move-reorders-sleepers.md)
+- [Calls that blocked during a move lost their order if a clock was wrong](bugs/move-reorders-sleepers.md)
 - [A loop of `mprotect` kept another thread from its pages](bugs/sibling-mprotect-starves-thread.md)
 - [A stopped sleeper slept on after its handler](bugs/stopped-sleeper-misses-signal.md)
 - [A `semop` that is stopped just before a post starts again](bugs/stopped-semop-restarts.md)
@@ -954,3 +1016,14 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md) and [on 0.5.0'
 - [A spread worker's `sendfile` failed after its first thread had ended](bugs/spread-leaderless-splice-fails.md)
 - [A runner that was killed in a close never ended](bugs/spread-killed-closer-never-ends.md)
 - [A handler that waited by recursion kept its proofs](bugs/recursing-handler-risks-pages.md)
+- [`shmget` granted a segment far larger than the cluster](bugs/huge-segment-granted.md)
+- [The install loop skipped its last machine](bugs/install-skips-last-machine.md)
+- [Before Linux 6.12, the pager saw only first threads](bugs/old-kernel-misses-threads.md)
+- [One write to `cgroup.kill` could miss a child](bugs/cgroup-kill-misses-child.md)
+- [`keyspan up` put a line before the user's settings](bugs/up-edits-settings.md)
+- [A restore kept a later store and undid earlier ones](bugs/restore-breaks-write-order.md)
+- [A node that reported its programs gone was expelled before others knew to wait](bugs/reported-end-hides-undo.md)
+- [A busy set served one take in each round trip](bugs/busy-set-takes-one-a-round-trip.md)
+- [A signal took back a message that had been offered first](bugs/signal-takes-back-message.md)
+- [A slip in `--spread` kept a whole job on one node](bugs/spread-name-misses-silently.md)
+- [A file on NFS did not follow the semaphores](bugs/nfs-file-misses-handover.md)

@@ -18,6 +18,7 @@ install(FILES completion.bash DESTINATION share/bash-completion/completions RENA
 install(FILES ../README.md ../CHANGELOG.md copyright DESTINATION share/doc/keyspan)
 install(FILES sshrc DESTINATION share/keyspan)
 install(PROGRAMS slurm/prolog slurm/task-prolog slurm/epilog DESTINATION share/keyspan/slurm)
+install(DIRECTORY prometheus DESTINATION share/keyspan)
 install(DIRECTORY ../docs DESTINATION share/doc/keyspan)
 install(CODE "
   set(source \"${CMAKE_CURRENT_SOURCE_DIR}\")

@@ -7,7 +7,7 @@ if(CPACK_GENERATOR STREQUAL DEB)
   # Ubuntu 24.04 and Debian 13 have the names that end in t64.
   string(JOIN ", " CPACK_DEBIAN_PACKAGE_DEPENDS "libc6 (>= 2.34)" libgcc-s1 "libstdc++6 (>= 11)" libsystemd0 zlib1g
     "libdw1t64 | libdw1" "libelf1t64 | libelf1" "libpng16-16t64 | libpng16-16" "libssl3t64 | libssl3")
-  set(CPACK_DEBIAN_PACKAGE_SUGGESTS nftables)
+  set(CPACK_DEBIAN_PACKAGE_SUGGESTS "iproute2, nftables")
   set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
   file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${scripts}/* ${CMAKE_CURRENT_LIST_DIR}/conffiles)
 elseif(CPACK_GENERATOR STREQUAL RPM)

@@ -14,7 +14,6 @@ from typing import Self
 
 from localcluster import BIN, CommandFailed, Machines, Word, run_checked
 
-PROGRAM = BIN / "imaging"
 SUMMARY = re.compile(r"checksum (\w+) +total ([\d.]+) s +without first load ([\d.]+) s")
 
 
@@ -37,6 +36,7 @@ class ImagingJob:
     receivers: int = 64
     passes: int = 2
     fork: bool = False
+    binaries: Path = BIN
 
     def add_options(self, parser: argparse.ArgumentParser) -> None:
         """Adds an option for each field, with this job's value as the default."""
@@ -45,27 +45,42 @@ class ImagingJob:
             if field.type is bool:
                 parser.add_argument(option, action="store_true")
             else:
-                parser.add_argument(option, type=int, default=getattr(self, field.name), help="%(default)s")
+                parser.add_argument(option, type=type(getattr(self, field.name)), default=getattr(self, field.name), help="%(default)s")
 
     @classmethod
     def from_options(cls, options: argparse.Namespace) -> Self:
         return cls(**{field.name: getattr(options, field.name) for field in fields(cls)})
+
+    @property
+    def program(self) -> Path:
+        return self.binaries / "imaging"
 
     def sizes(self) -> list[Word]:
         names = ["model_mb", "width", "shots", "receivers", "passes"]
         return [f"--{name.replace('_', '-')}={getattr(self, name)}" for name in names]
 
     def write_model(self, folder: Path) -> Path:
-        run_checked([PROGRAM, "model", *self.sizes()], cwd=folder, timeout=600)
+        run_checked([self.program, "model", *self.sizes()], cwd=folder, timeout=600)
         return folder / "model.bin"
 
     def run(
         self, machines: Machines, folder: Path, name: str = "image", show: bool = False, timeout: float = 3600
     ) -> ImagingResult:
-        """Runs the job on the model in `folder`, and leaves NAME.raw and NAME.png there."""
-        workers = self._start_workers(machines)
-        outputs = [f"--raw={name}.raw", f"--png={name}.png"]
-        command: list[Word] = [PROGRAM, "master", *self.sizes(), f"--workers={self.workers}", *outputs]
+        """Runs the job on the model in `folder`, and leaves NAME.raw, NAME.png and NAME.log there."""
+        return self.lead(machines, self.start_workers(machines), folder, name, show, timeout)
+
+    def lead(
+        self,
+        machines: Machines,
+        workers: list[subprocess.Popen[str]],
+        folder: Path,
+        name: str = "image",
+        show: bool = False,
+        timeout: float = 3600,
+    ) -> ImagingResult:
+        """Runs the master. `workers` are the commands that this machine has started."""
+        outputs = [f"--raw={name}.raw", f"--png={name}.png", f"--log={name}.log"]
+        command: list[Word] = [self.program, "master", *self.sizes(), f"--workers={self.workers}", *outputs]
         master = machines.start(0, command, cwd=folder, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE)
         summary = SUMMARY.search(_follow(master, workers, show, time.monotonic() + timeout))
         if master.wait(timeout=60) != 0 or summary is None:
@@ -75,12 +90,12 @@ class ImagingJob:
         digest = hashlib.sha256((folder / f"{name}.raw").read_bytes()).hexdigest()
         return ImagingResult(summary[1], digest, float(summary[2]), float(summary[3]))
 
-    def _start_workers(self, machines: Machines) -> list[subprocess.Popen[str]]:
+    def start_workers(self, machines: Machines) -> list[subprocess.Popen[str]]:
         commands = min(machines.nodes, self.workers) if self.fork else self.workers
         return [
             machines.start(
                 i % machines.nodes,
-                [PROGRAM, "worker", *self.sizes(), f"--fork={len(range(i, self.workers, commands))}"],
+                [self.program, "worker", *self.sizes(), f"--fork={len(range(i, self.workers, commands))}"],
                 stdin=subprocess.DEVNULL,
             )
             for i in range(commands)
@@ -96,7 +111,7 @@ def _follow(
     poller = select.poll()
     poller.register(master.stdout, select.POLLIN)
     while time.monotonic() < deadline:
-        if poller.poll(500):
+        if poller.poll(100):
             text = os.read(master.stdout.fileno(), 65536).decode()
             if not text:
                 return output
@@ -106,4 +121,4 @@ def _follow(
                 sys.stdout.flush()
         elif failed := [worker.returncode for worker in workers if worker.poll()]:
             raise CommandFailed(f"{len(failed)} imaging workers failed, the first with status {failed[0]}")
-    raise CommandFailed(f"the imaging job ran out of time after:\n{output}")
+    raise TimeoutError(f"the imaging job ran out of time after:\n{output}")

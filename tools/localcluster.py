@@ -9,6 +9,7 @@ BareKernel runs the same programs in a private IPC namespace, as the reference.
 """
 
 import abc
+import copy
 import json
 import os
 import shutil
@@ -145,6 +146,7 @@ class LocalCluster(Machines):
     def __init__(self, nodes: int, up_options: Sequence[Word] = ()) -> None:
         super().__init__(nodes)
         self._up_options = up_options
+        self._run_options: Sequence[Word] = ()
         self.directory = Path()
 
     def _up(self) -> None:
@@ -158,8 +160,14 @@ class LocalCluster(Machines):
         await_rest(self, self.nodes)  # A node that joined late gets its shards only after `up` has returned.
 
     def command(self, node: int, program: Sequence[Word]) -> list[str]:
-        words = [BIN / "keyspan", "run", "--dir", self.directory, "--node", node, "--", *program]
+        words = [BIN / "keyspan", "run", "--dir", self.directory, "--node", node, *self._run_options, "--", *program]
         return [str(word) for word in words]
+
+    def with_run_options(self, *options: Word) -> Self:
+        """The same running cluster, where programs get these further options of `keyspan run`."""
+        view = copy.copy(self)
+        view._run_options = [*self._run_options, *options]
+        return view
 
     def keyspan(self, subcommand: str, *arguments: Word, **options: Any) -> subprocess.CompletedProcess[str]:
         """Runs any `keyspan` subcommand against this cluster."""

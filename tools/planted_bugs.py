@@ -34,6 +34,10 @@ BUGS = {
         "if (command.sequence <= session.applied) {",
         "if (command.sequence <= session.applied) { machine_->apply(origin, command.body, step);",
     ),
+    "untraced-release": Bug(
+        "outbox_.overtake(holding.space);",
+        "static_cast<void>(outbox_);",
+    ),
     "undo-applied-twice": Bug(
         "values_[number] + adjustment,",
         "values_[number] + adjustment * (undo.list ? 1 : 2),",
@@ -50,6 +54,7 @@ BUGS = {
         "if (entry.error == 0) semaphores_.revert(loser.call);",
         "if (entry.error == 0 && entry.peer == 0) semaphores_.revert(loser.call);",
     ),
+    "lineup-trusts-wall-clocks": Bug("clocks_agree ? now - made.at", "clocks_agree || true ? now - made.at"),
     "convoy-loses-its-leader": Bug("line_up(*next, wait.blocked_at);", ""),
     "no-fence": Bug(
         "< contact.leased_at + lease + lease_margin(lease)",
@@ -106,7 +111,7 @@ BUGS = {
         ".suspected_at = now, .leased_at = kLongAgo,",
     ),
     "guess-takes-others-data": Bug(
-        "if (writer != node) pages", "if (writer != node && false) pages"
+        "? written_ : written_ - own->second", "? PageSet() : PageSet()"
     ),
     "lost-page-reads-stale": Bug("loan.lost = true;", "loan.pages = {};"),
     "remote-exec-leaves-copies": Bug(
@@ -122,12 +127,9 @@ BUGS = {
     "patient-grant-leaves-copies": Bug(
         "gone - claimed - obstacles(waiter);", "gone - claimed - lent();"
     ),
-    "small-records-stay-private": Bug(
-        "if (is_long(holding, first, end)) kept", "if (first < end) kept"
-    ),
     "no-save-before-release": Bug(
-        "saving = parts.releaser.release(call, ending.unlocks, std::move(saved));",
-        "parts.releaser.release(call, ending.unlocks, [] {});",
+        "saving = parts.releaser.release(call, std::move(saved));",
+        "parts.releaser.release(call, [] {});",
     ),
 }
 

@@ -1,23 +1,10 @@
 """Delay, loss, repeats and reordering between a local cluster's nodes, inside its own network namespace."""
 
 import subprocess
+from pathlib import Path
 from typing import Self
 
-from localcluster import BIN, LocalCluster, Word, run_checked
-
-# What a node sends leaves by the device. What comes back in by it is delivered.
-ROUTES = """
-link set weather mtu 1500 txqueuelen 10000 up
-route add default dev weather table 7
-rule add priority 2 lookup local
-rule add priority 1 from {source} iif lo lookup 7
-rule delete priority 0
-"""
-SWITCHES = """
-cd /proc/sys/net/ipv4/conf/weather
-echo 1 | tee route_localnet accept_local
-echo 0 | tee rp_filter ../all/rp_filter
-"""
+from localcluster import BIN, CommandFailed, LocalCluster, Word
 
 
 def inside(cluster: LocalCluster, *command: Word) -> list[str]:
@@ -28,12 +15,13 @@ def inside(cluster: LocalCluster, *command: Word) -> list[str]:
 class Weather:
     """`options` go to faults-weather. It takes what `source` sends. The network is mended when the `with` block ends."""
 
-    def __init__(self, cluster: LocalCluster, *options: Word, source: str = "all") -> None:
-        command = inside(cluster, BIN / "faults-weather", *options)
+    def __init__(
+        self, cluster: LocalCluster, *options: Word, source: str = "all", mtu: int = 1500, binaries: Path = BIN
+    ) -> None:
+        command = inside(cluster, binaries / "faults-weather", *options, "--source", source, "--mtu", mtu)
         self._line = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
-        self.counts()
-        run_checked(inside(cluster, "sh", "-ec", SWITCHES))
-        run_checked(inside(cluster, "ip", "-batch", "-"), input=ROUTES.format(source=source))
+        if not self.counts():
+            raise CommandFailed("faults-weather ended as it started")
 
     def __enter__(self) -> Self:
         return self

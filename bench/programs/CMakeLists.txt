@@ -3,17 +3,18 @@ enable_language(Fortran)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin/programs)
 set(CMAKE_Fortran_MODULE_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/modules)
 set_directory_properties(PROPERTIES COMPILE_OPTIONS "")
-add_compile_options(-Wall -Wextra -Werror $<$<COMPILE_LANGUAGE:C>:-Wno-missing-field-initializers>
-  -O3 -fopenmp-simd -fassociative-math -fno-signed-zeros -fno-trapping-math)
+# They get a release build's -O3 and no other flag for their code. Slower code would flatter the cluster.
+set(CMAKE_POSITION_INDEPENDENT_CODE OFF)
+add_compile_options(-Wall -Wextra -Werror $<$<COMPILE_LANGUAGE:C>:-Wno-missing-field-initializers> -O3)
 add_compile_definitions(_GNU_SOURCE)
 add_custom_target(programs)
 
 foreach(transport ipc net)
-  add_library(programs_${transport} STATIC lib/job.c lib/trace.c lib/${transport}.c)
+  add_library(programs_${transport} STATIC lib/handlers.c lib/job.c lib/main.c lib/trace.c lib/${transport}.c)
   target_include_directories(programs_${transport} PUBLIC lib)
   target_link_libraries(programs_${transport} PUBLIC m)
 endforeach()
-add_library(programs_fortran STATIC lib/job.f90)
+add_library(programs_fortran STATIC lib/job.f90 lib/main.f90)
 target_link_libraries(programs_fortran PUBLIC programs_ipc)
 
 # plain_program(LIBRARY SOURCE...) makes a program that is named after its first source.
@@ -49,6 +50,12 @@ foreach(source ${held_out})
     plain_program(ipc ${source})
   endif()
 endforeach()
+
+add_library(programs_depthmig STATIC depthmig/sysv.c depthmig/shared.f90 depthmig/kirchhoff.f90)
+target_link_libraries(programs_depthmig PUBLIC programs_ipc)
+plain_program(depthmig depthmig/depthmig.f90)
+plain_program(depthmig depthmig/migworker.f90)
+keyspan_test(bench.depthmig CORES 4 COMMAND ${PYTEST} ${CMAKE_CURRENT_SOURCE_DIR}/depthmig/depthmig_test.py)
 
 # Every answer must be right, on the kernel and on a cluster.
 set(tiny_run ${CMAKE_CURRENT_SOURCE_DIR}/run all --twins --binaries ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}

@@ -47,10 +47,11 @@ SCATTER = [
     Program("scatter-beside-calls", "scatter beside-calls", pair=(0, 0), against="scatter-alone"),
     Program("scatter-reporting", "scatter reporting", pair=(0, 0), against="scatter-alone"),
 ]
+CONTENDED = ("contended-lock", "contended-plain-lock", "contended-section")
 CALLS = [
     *(Program(f"calls-{row}", f"calls {row}") for row in ("master", "full-queue")),
-    *(Program(f"calls-{row}", f"calls {row}", pair=(0, 1)) for row in ("request", "lock", "lock-write")),
-    *(Program(f"calls-{row}", f"calls {row}", per_node=1) for row in ("contended-lock", "contended-plain-lock")),
+    *(Program(f"calls-{row}", f"calls {row}", pair=(0, 1)) for row in ("request", "lock", "lock-write", "lock-section")),
+    *(Program(f"calls-{row}", f"calls {row}", per_node=1) for row in CONTENDED),
     Program("calls-barrier", "calls barrier"),
     *(Program(f"calls-barrier-{row}", f"calls barrier-{row}") for row in ("zero", "neighbours", "gates", "turnstile")),
     *(Program(f"calls-{row}", f"calls {row}") for row in ("create", "create-private", "set-up", "open")),

@@ -22,7 +22,6 @@ static void step_down(int frequency, int depth) {
   memset(next_imaginary, 0, width * sizeof(float));
   for (int tap = -half; tap <= half; tap++) {
     const float path = hypotf(tap, 1), c = cosf(wavenumber * path) / path, s = sinf(wavenumber * path) / path;
-#pragma omp simd
     for (int x = 0; x < width; x++) {
       next_real[x] += c * real[PAD + x + tap] - s * imaginary[PAD + x + tap];
       next_imaginary[x] += s * real[PAD + x + tap] + c * imaginary[PAD + x + tap];

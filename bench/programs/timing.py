@@ -23,6 +23,12 @@ class RunFailed(RuntimeError):
     """A program gave a wrong answer, died, or ran out of time. It has said why on standard error."""
 
 
+class CutOff(RunFailed):
+    def __init__(self, steady: float) -> None:
+        super().__init__("ran out of time")
+        self.steady = steady  # Seconds that its steady part had run.
+
+
 @dataclass
 class Run:
     """A program's report, and what the agents counted in its steady part."""
@@ -64,7 +70,7 @@ def launched(commands: Sequence[Sequence[str]], timeout: float, stderr: int | No
     deadline, left = time.monotonic() + timeout, threading.Event()
 
     def watch() -> None:
-        while not left.wait(0.1) and time.monotonic() < deadline and not any(one.poll() for one in processes):
+        while not left.wait(0.05) and time.monotonic() < deadline and not any(one.poll() for one in processes):
             pass
         for process in processes:
             process.terminate()
@@ -87,19 +93,22 @@ def resume(process: Launch) -> None:
     print(file=process.stdin, flush=True)
 
 
-def execute(commands: Sequence[Sequence[str]], timeout: float, sample: Callable[[], Counters] = dict) -> Run:
+def execute(
+    commands: Sequence[Sequence[str]], timeout: float, sample: Callable[[], Counters] = dict, stderr: int | None = None
+) -> Run:
     """Runs the launches, of which the first has rank 0. Calls `sample` twice, even if they fail."""
-    began = time.monotonic()
-    with launched(commands, timeout) as processes:
-        samples = []
+    deadline = time.monotonic() + timeout
+    with launched(commands, timeout, stderr) as processes:
+        samples, marks = [], []
         for _ in ("begin", "end"):
             paused = next_line(processes[0])
+            marks.append(min(time.monotonic(), deadline))
             samples.append(sample())
             if paused and processes[0].poll() is None:
                 resume(processes[0])
         report = next_line(processes[0])
         if any(process.wait() for process in processes):
-            raise RunFailed("ran out of time" if time.monotonic() - began > timeout else "failed")
+            raise CutOff(marks[1] - marks[0]) if time.monotonic() > deadline else RunFailed("failed")
     return Run(**json.loads(report), counters={name: samples[1][name] - samples[0][name] for name in samples[0]})
 
 

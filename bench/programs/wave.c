@@ -78,7 +78,6 @@ static inline void advance(const struct wave* wave, int dimensions, float* restr
   const int64_t width = wave->nx + 2L * HALO;
   for (int64_t y = 0; y < wave->ny; y++) {
     const int64_t start = row_start(wave, y), end = start + wave->nx;
-#pragma omp simd
     for (int64_t at = start; at < end; at++) {
       float sum = dimensions * WEIGHT[0] * here[at];
       for (int i = 1; i <= HALO; i++) {

@@ -25,7 +25,7 @@
 #include <vector>
 
 #include "base/check.h"
-#include "transport/fast_gcm.h"
+#include "transport/gcm_key.h"
 #include "transport/sockets.h"
 
 namespace keyspan {

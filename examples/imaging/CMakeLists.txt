@@ -1,5 +1,7 @@
 find_package(PNG REQUIRED)
-add_executable(imaging earth.c ipc.c job.c main.c master.c migrate.c picture.c worker.c)
+set(library ${PROJECT_SOURCE_DIR}/bench/programs/lib)
+add_executable(imaging earth.c ipc.c job.c main.c master.c migrate.c picture.c worker.c ${library}/handlers.c)
+target_include_directories(imaging PRIVATE ${library})
 target_compile_definitions(imaging PRIVATE _GNU_SOURCE)
 # Without fused multiply-adds, every float operation used here is exactly rounded on any machine.
 target_compile_options(imaging PRIVATE -O3 -ffp-contract=off -fno-math-errno -fwrapv)

@@ -8,6 +8,8 @@
 #include <sys/shm.h>
 #include <unistd.h>
 
+#include "handlers.h"
+
 enum { kMode = 0600, kPollMicroseconds = 20000, kMostPolls = 3000 };
 static const size_t kTextBytes = sizeof(((Message*)NULL)->order);
 
@@ -87,6 +89,7 @@ Message receive_message(int queue, long type) {
   while (msgrcv(queue, &message, kTextBytes, type, 0) == -1) {
     if (errno != EINTR) err(1, "msgrcv");
   }
+  handlers_feed_watchdog();
   return message;
 }
 

@@ -11,12 +11,12 @@ _Noreturn void usage(int status) {
       "Kirchhoff depth migration of a synthetic survey, over System V IPC.\n"
       "\n"
       "  imaging model  SIZES [--model FILE]\n"
-      "  imaging master SIZES [--model FILE] [--workers N] [--raw FILE] [--png FILE]\n"
+      "  imaging master SIZES [--model FILE] [--workers N] [--raw FILE] [--png FILE] [--log FILE]\n"
       "  imaging worker SIZES [--fork K]\n"
       "\n"
       "Write the model once. Then start one master and N workers, in any order and with the same\n"
       "SIZES. Only the master uses files: model.bin, image.raw and image.png unless named.\n"
-      "With --fork, one command starts K workers.\n"
+      "With --fork, one command starts K workers. The log gets the times of each phase and task.\n"
       "\n"
       "SIZES:\n"
       "  --model-mb N   size of the velocity model, all of it read in each pass (64)\n"
@@ -51,6 +51,7 @@ Job parse_job(int argc, char** argv) {
                                            {"model", required_argument, NULL, 'm'},
                                            {"raw", required_argument, NULL, 'o'},
                                            {"png", required_argument, NULL, 'g'},
+                                           {"log", required_argument, NULL, 'l'},
                                            {"help", no_argument, NULL, 'h'},
                                            {NULL, 0, NULL, 0}};
   Job job = {.key = 0x494d4700,
@@ -100,6 +101,9 @@ Job parse_job(int argc, char** argv) {
         break;
       case 'g':
         job.png_path = optarg;
+        break;
+      case 'l':
+        job.log_path = optarg;
         break;
       case 'h':
         usage(0);

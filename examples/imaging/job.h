@@ -29,6 +29,7 @@ typedef struct {
   const char* model_path;
   const char* raw_path;
   const char* png_path;
+  const char* log_path;  // Or NULL.
 } Job;
 
 // The half-open range first..end.

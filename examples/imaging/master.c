@@ -15,14 +15,21 @@
 #include "picture.h"
 
 static Shared shared;
+static FILE* log_file;
 
 // Removing the queues also ends the workers of a master that failed.
 static void clean_up(void) { remove_shared(&shared); }
 
 static double now(void) {
   struct timespec time;
-  clock_gettime(CLOCK_MONOTONIC, &time);
+  clock_gettime(CLOCK_REALTIME, &time);
   return (double)time.tv_sec + (double)time.tv_nsec / 1e9;
+}
+
+static void log_phase(const char* name, int pass) {
+  if (log_file == NULL) return;
+  fprintf(log_file, "phase %s %d at %.4f\n", name, pass, now());
+  fflush(log_file);
 }
 
 static int open_model(const Job* job) {
@@ -83,6 +90,8 @@ static void show_progress(const char* stage, int pass, int done, int total, doub
 static void hand_out(const Job* job, const pid_t* workers, Verb verb, int pass, int tasks) {
   double started = now();
   pid_t* assigned = allocate(tasks, sizeof *assigned);
+  double* sent_at = allocate(tasks, sizeof *sent_at);
+  log_phase(verb == kMigrate ? "migrate" : verb == kUpdate ? "update" : "stop", verb == kStop ? 0 : pass + 1);
   int sent = 0;
   for (int done = 0; done < tasks;) {
     pid_t worker = 0;
@@ -97,21 +106,29 @@ static void hand_out(const Job* job, const pid_t* workers, Verb verb, int pass, 
       }
       assigned[index] = 0;
       done++;
+      if (log_file != NULL)
+        fprintf(log_file, "worker %d began %.4f done %.4f\n", worker, sent_at[index], now());
       if (verb != kStop) show_progress(verb == kMigrate ? "migrate" : "update", pass, done, tasks, started);
     }
     if (sent < tasks) {
       assigned[sent] = worker;
+      sent_at[sent] = now();
       send_message(shared.orders, &(Message){.type = worker, .order = {verb, pass, sent}});
       sent++;
     }
   }
   free(assigned);
+  free(sent_at);
 }
 
 int run_master(const Job* job) {
   int model_file = open_model(job);
   int raw_file = open(job->raw_path, O_WRONLY | O_CREAT | O_TRUNC, 0666);
   if (raw_file == -1) err(1, "%s", job->raw_path);
+  if (job->log_path != NULL) {
+    log_file = fopen(job->log_path, "w");
+    if (log_file == NULL) err(1, "%s", job->log_path);
+  }
   setvbuf(stdout, NULL, _IOLBF, 0);
 
   double launched = now();
@@ -121,6 +138,7 @@ int run_master(const Job* job) {
   double started = now();
   printf("%d workers ready after %.2f s\n", job->workers, started - launched);
 
+  log_phase("load", 0);
   load_model(job, model_file);
   double loaded = now();
   printf("%zu MB model loaded in %.2f s\n", model_bytes(job) >> 20, loaded - started);
@@ -128,8 +146,10 @@ int run_master(const Job* job) {
   uint64_t checksum = 0;
   for (int pass = 0; pass < job->passes; pass++) {
     if (pass > 0) hand_out(job, workers, kUpdate, pass, job->shots);
+    log_phase("clear", pass + 1);
     memset(shared.image, 0, image_bytes(job));
     hand_out(job, workers, kMigrate, pass, job->shots);
+    log_phase("check", pass + 1);
     save_image(job, raw_file);
     checksum = add_to_checksum(job, checksum);
   }

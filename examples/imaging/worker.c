@@ -1,11 +1,13 @@
 #include "worker.h"
 
 #include <err.h>
+#include <signal.h>
 #include <stdlib.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include "earth.h"
+#include "handlers.h"
 #include "ipc.h"
 #include "migrate.h"
 
@@ -43,11 +45,20 @@ static void work(const Job* job) {
   }
 }
 
+static volatile sig_atomic_t ended, failure;
+
+static void note_end(pid_t child, int status) {
+  (void)child;
+  ended++;
+  if (failure == 0) failure = status;
+}
+
 int run_workers(const Job* job) {
   if (job->forks == 1) {
     work(job);
     return 0;
   }
+  handlers_reap(note_end);
   for (int i = 0; i < job->forks; i++) {
     pid_t child = fork();
     if (child == -1) err(1, "fork");
@@ -56,9 +67,11 @@ int run_workers(const Job* job) {
       exit(0);
     }
   }
-  for (int status = 0; wait(&status) != -1;) {
-    if (WIFSIGNALED(status)) errx(1, "a worker was killed by signal %d", WTERMSIG(status));
-    if (status != 0) return 1;
-  }
-  return 0;
+  sigset_t ends, usual;
+  sigemptyset(&ends);
+  sigaddset(&ends, SIGCHLD);
+  sigprocmask(SIG_BLOCK, &ends, &usual);
+  while (ended < job->forks && failure == 0) sigsuspend(&usual);
+  if (WIFSIGNALED(failure)) errx(1, "a worker was killed by signal %d", WTERMSIG(failure));
+  return failure != 0;
 }

@@ -69,4 +69,5 @@ A model tester read two races here, which no test shows. A handler with `SA_RESE
 - Another process's signal cannot be late, since its `kill` has returned. A fatal one cannot be caught. Linux has the same gap, but only for an instant.
 - A timer that repeats would lose its phase, so it is not put off.
 - Nor is any in a program that has its own seccomp filter, or in a dynamic one that has set the handler by a raw system call.
-- Nor is one that fires as a message of over 16 KB arrives in [memory that no other process can write](jump-loses-large-message.md).
+
+**No longer a known issue.** What is left is not fixed, and is now in [the reference](../../docs/reference.md). See [the verdict](../decisions/refuting-known-issues.md), which also names the test of what holds.

@@ -22,3 +22,16 @@ The test then failed once in about 25 runs on overloaded cores, with "the agent 
 A request that fails with ENOTSOCK or EBADF now counts as closed, and the attach starts again. `meddler fresh` aims a close at the first attach of each of 30 processes. It failed in 25 of 25 runs before the fix, and in none of more than 80 after it.
 
 Asking the descriptor for its socket type was set aside. Under a filter that refuses `getsockopt`, each failed `shmat` would have been repeated for ever.
+
+**No longer a known issue.** What is left is not fixed, and is now in [the reference](../../docs/reference.md). See [the verdict](../decisions/refuting-known-issues.md), which also names the test of what holds.
+
+## The search for network files closed the program's file
+
+`meddler reopen` failed once in a run of all the tests: the program's own descriptor had been closed.
+
+**Cause.** A process's first release lists its descriptors and mappings, to find network files. That may wait for a file's server, so closing calls did not wait for it, and nothing kept them from its two descriptors either.
+If a thread closed one and opened a file, the shim read that file and closed it. The test's first `shmdt` is its first release, so it had one chance in each run. No release had this bug.
+
+**Fix.** Such a descriptor is a `SparedDescriptor`. Closing calls wait while it is opened or closed, and leave it out in between. Flushing a mapped file and `pread` of a forwarded one had the same flaw, and use it too.
+
+**Test.** `meddler release` aims a close at the first post of each of 100 processes. It failed 10 runs of 10 before the fix, and none of 10 after it. A shortened `reopen` and `each` failed 33 of 800 runs before, and none after.

@@ -15,6 +15,6 @@
 | Have `dump --saved` ask for lost pages before it reads | Just after a crash they are not lost yet, so it would write zeros. It asks when a read fails, which also lets a node that is only cut off bring the latest bytes back. |
 | List pages from `keyspan top`'s report | That is cut at 1,000 ranges, and after a restore nobody could learn the rest. The answer to a recovery has every range that a writer lost. Only the list of a lost shard's pages is cut, with a count. |
 
-A restored page is not a checkpoint. Quiet pages are saved in the middle of an update, so the commands say that the pages "may not match the rest".
+A restored page is not a checkpoint. Quiet pages are saved in the middle of an update, so the commands say that the pages "may not match the rest". A restore [now refuses](../decisions/exact-restores.md) where no kill could have left its result.
 
 **Tests.** `test_saved_copies_of_lost_pages_are_served_only_when_asked_for` in `memory.lost_pages`, and `PageLoss.Restoring*` in `unit.pages`.

@@ -1,6 +1,6 @@
 # A cut-off lock holder's write to NFS lands late
 
-Found by a model tester in 0.6.0, and open. A holder was cut off during a write. Its lock passed on, and when the cut healed, its kernel sent the write again, over the next holder's data.
+Found by a model tester in 0.6.0. A holder was cut off during a write. Its lock passed on, and when the cut healed, its kernel sent the write again, over the next holder's data.
 
 **Cause.** On one machine, both holders share a page cache, which orders their writes. Here the old write lies in a silent machine's cache or socket, and killing its process does not take it back.
 
@@ -15,4 +15,4 @@ Only the file server can refuse it, and NFS gives one client no way to fence ano
 
 A site can close the gap by having the server revoke an expelled machine's access before its cut heals.
 
-**Test.** `test_a_lock_does_not_pass_on_while_its_holders_write_is_on_the_way_to_a_file_server` is expected to fail.
+**No longer a known issue.** What is left is not fixed, and is now among [the assumptions](../../docs/guarantees.md#what-is-assumed). See [the verdict](../decisions/refuting-known-issues.md), which also names the test of what holds.

@@ -8,3 +8,5 @@ The model tester `t-clients` suspected both, in [an earlier fix](file-lock-split
   at `shmdt`: a program that locks, attaches, writes, detaches and unlocks never has the segment when it locks.
 
 Tests: `test_a_lock_on_bytes_that_are_yet_to_be_written_is_granted` and `test_a_lock_is_refused_until_the_segment_is_removed`.
+
+That ENOLCK has since been [replaced by evidence of a split](../decisions/split-locks.md), and the second test has gone with it.

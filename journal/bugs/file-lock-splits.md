@@ -43,3 +43,8 @@ It is not refused, since the file may be a cache for each machine. Java's file i
 (`test_a_library_may_map_one_path_on_every_machine`). Each pair of a process's last 8 segments and last 16 files costs one round trip.
 
 Still silent are files at different paths, and `O_EXCL` lock files, which look like any temporary file.
+
+## Since 0.7.0
+A lock that two machines are seen to have at one path now [ends the program](../decisions/split-locks.md), and that includes lock files and folders. It replaces the ENOLCK above.
+
+What is still silent looks exactly like a correct job's own files on each machine, such as a scratch folder, a script's guard for its machine, or a cache. No call shows which is meant, so a refusal would end those jobs, and no fix is left to try.

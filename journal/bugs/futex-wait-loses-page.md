@@ -96,10 +96,10 @@ Passing over stopped threads was rejected: a frozen or traced sleeper that goes 
 From 2.41, glibc makes all cancellable calls from one instruction, whose address its cancellation handler checks. The tracer leaves that alone, and diverts the call that leads there from the futex code. The shim then calls glibc's function with the view's address. `test_nor_does_one_in_a_newer_glibc` runs Debian 13's libc, where `debootstrap` is installed.
 
 ## What is left
-These waits still take the right to write when they restart. `test_nor_does_one_with_no_address_space_to_spare` is expected to fail under a filter.
+These waits still take the right to write when they restart.
 
 - No view of one page is made for a thread with its own seccomp filter, in a process with no address space left, or beyond the 1,024th or 1/256 of the limit.
-- In a static or musl program, libc stores to its lock again when a handler ends a timed wait, or lacks `SA_RESTART`. `test_nor_does_one_that_libc_would_begin_again` is expected to fail there. So does an old glibc's wait for a length of time, and a condition before 2.21, or one whose next two words are a number other than 0 and then 128, as a semaphore's are.
+- In a static or musl program, libc stores to its lock again when a handler ends a timed wait, or lacks `SA_RESTART`. So does an old glibc's wait for a length of time, and a condition before 2.21, or one whose next two words are a number other than 0 and then 128, as a semaphore's are.
 - A function that has a debugger's breakpoint at the first `shmat` is left alone. So is a site with no room for a jump, in a process that has threads by then.
 
 For static and musl programs, two more ways were read through, and neither was built. Running libc's store at the shard needs the agent to trace a thread that has a tracer already. Restarting the wait in the tracer needs proof that its caller ignores EINTR.
@@ -115,3 +115,9 @@ Each was later built, run and undone.
 | `shmat` makes a whole view under any `ulimit -v` | Both cases with a filter passed. | Under a limit of 1 GB, a program with a segment of 400 MB could no longer `malloc` 400 MB. |
 
 **Verdict: tried and failed.** Each breaks a correct program with no fault, to spare a page in a crash.
+
+## A warning
+Neither half is fixed. Where a static or musl libc stores to its lock again, the page is written, on Linux too, and the guarantees except it.
+A wait with no view does put an unwritten page at risk, so the agent now tells its process once. It sees the wait when it reads the thread's registers for a proof, so that costs nothing, and there is no warning with `pages.prove = false`. A warning is no fix, so that half is still a known issue, with its expected failure.
+
+**Tests.** `test_a_wait_that_can_have_no_view_says_so_once` and `test_a_static_libc_that_begins_again_saves_only_the_pages_that_it_stores_to` in `clients.idle_waits`.

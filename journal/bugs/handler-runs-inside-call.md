@@ -44,3 +44,4 @@ Found by the model tester `b-clients`. EINTR from a first `shmat`'s inspection w
 ## The third fix
 With [held calls](../decisions/held-calls.md) the kernel runs no handler during a call, however it was set, and one that runs just before may use the slot. The case `raw` now passes.
 The guards remain for `shmat`, `shmdt` and a thread's first call, where an unguarded handler can still run.
+A handler that is set through `syscall()` [now has a guard](../decisions/latches-before-handlers.md), so the expected failure sets one by an inline call.

@@ -10,7 +10,7 @@
 
 **Cause.** The agent asked for the pages only after the claim, and with one `process_vm_writev`, which pins each page as it waits for the next.
 
-**Fix.** An offer waits until the pages that its text covers are writable on the node (`Dispatcher::can_store`). If one is lost, the call is withdrawn and gives EFAULT. A bad pointer still drops its message, as on Linux. Each page has a transfer of its own.
+**Fix.** An offer waits until the pages that its text covers are writable on the node (`HeldCalls::can_store`). If one is lost, the call is withdrawn and gives EFAULT. A bad pointer still drops its message, as on Linux. Each page has a transfer of its own.
 The agent takes a page without changing it by a `process_vm_writev` from a null pointer, which fails only after it has faulted the page in.
 
 **Not taken.** Only reading the pages first would need no right to write. But a node can have a copy to read and still never get that right, so the loss would have stayed for any buffer that is used twice.

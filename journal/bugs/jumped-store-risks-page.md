@@ -1,6 +1,6 @@
 # The page of a store that a handler never returns to is at risk
 
-This is open, as `jumped-store-risks-page`. It was found by reading, and was the last sentence of the row [`ended-loop-risks-pages`](ended-loop-risks-pages.md), with no test of its own.
+This is [fixed](#the-fix). It was found by reading, and was the last sentence of the row [`ended-loop-risks-pages`](ended-loop-risks-pages.md), with no test of its own.
 
 **How it shows.** With 20 ms of delay, an alarm's handler jumps out of a store that waits for its right. The program prints a line 150 ms later, and its agent is killed. The page, which it never wrote, then gives SIGBUS: three runs of three.
 
@@ -22,4 +22,8 @@ This is open, as `jumped-store-risks-page`. It was found by reading, and was the
 
 So a program that tells at once loses the page as before, and every store that waits would pay for a look in `/proc`. The second idea was not built.
 
-**Test.** The expected failure in `tests/memory/test_ended_loops.py`.
+## The fix
+The second idea is now built, as [latches](../decisions/latches-before-handlers.md). Every write miss shuts them, so the handler waits until the store's request is withdrawn.
+A store to which handlers keep returning must keep its right, or it would starve. Such a store counts as made.
+
+**Test.** `test_a_crash_spares_the_page_of_a_store_that_a_handler_jumped_out_of` in `memory.ended_loops`, whose program now tells at once.

@@ -23,13 +23,23 @@ Tests: tests/clients/test_full_node.py, and `test_the_reaper_ends_with_the_progr
 Cost: one more process for each node, and 128 fewer tasks. A program that had more threads than the range, and used only those inside it for calls, now gets EAGAIN. A rewind takes up to half as many system calls as the range has
 pids, and at most 25,000. While a node has an idle program, init looks every 8 ms, not every 8 to 16.
 
+## The others are told
+
+A node that does leave its range now says so. Its reaper wakes the agent when it finds the cursor outside, and the agent then lists the processes with other nodes' pids, once a second for as long as there are any (`host/agent/stray_pids`).
+Every node refuses to send a signal to one of those pids, with EPERM and a message, until 5 s after the last such news. No program is ended, and a node that stays in its range pays nothing.
+
+A signal still goes to the wrong process before the news has arrived, which takes up to 16 ms for the first such pid and a second for later ones. So does one from the node that owns the range, whose own process is far likelier to be meant.
+To close the first, the owner would have to ask its neighbour before every signal, and wait whenever that one is silent.
+
+The test is `test_it_is_refused_once_the_node_has_noticed_and_until_its_process_ends`.
+
 ## What remains
 
 - Before Linux 6.14, `pid_max` is the whole machine's, so it is left alone and the node has no limit.
 - The spare pids last half a millisecond at 250,000 a second, and a fork that fails moves the cursor too. So this is still [a race](../decisions/pid-ranges.md), which a full node can lose if several cores retry forks without a pause.
 - Root can ask `clone3` for any pid. The expected failure in `TestANodeWithNoPidsLeft` does so, to stand for all three.
 
-Init could kill each task outside the range, which would be loud. We did not build that. A signal's relay bears another node's pid on purpose, and killing one stray thread ends a whole program that may be right. Such a process's first call is already refused, with a message.
+Init could kill each task outside the range, which would be loud, but no sooner. We did not build that. A signal's relay bears another node's pid on purpose, and killing one stray thread ends a whole program that may be right. Such a process's first call is already refused, with a message.
 
 These ways to refuse a fork were given up:
 

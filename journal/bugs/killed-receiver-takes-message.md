@@ -14,11 +14,13 @@ Model testers found these while checking [the dating of deaths](sibling-exit-tak
 
 **Cost.** A dead sleeper whose offer had lapsed now leaves its message if the queue has changed since. It then seems not to have begun its call.
 
-**What is left.** A node whose clock is ahead, and whose claim is delayed too. Nothing else tells a late claim from a late offer, after which the message was rightly the dead thread's.
+**What was left.** A node whose clock is ahead, and whose claim is delayed too. Nothing else tells a late claim from a late offer, after which the message was rightly the dead thread's.
 That needs a real sleeper: a call that got its offer as it arrived [always leaves it](call-outruns-signal.md).
 
 **An attempt without wall clocks failed.** The claim dated the death by the home's steady clock, as the offer had shown it. That date is never too late, but an offer that a cut has delayed makes it too early.
 A sleeper that was served and then killed gave its message back, and all 12 cluster cases of `test_any_sleeper_keeps_what_it_was_served` failed.
 
 **Verdict.** A node and a home see only the sum of the two delays, so no dating can get both cases right unless their clocks agree. Every take of a message has an offer and a claim already.
-What remains is to make every send and post wait for the claims of the sleepers that it wakes, as it does for one that was seen asleep. A dead claimant could then always give way. That was not built.
+
+**The fix.** Deaths are no longer dated. A send or a post [waits until its sleeper's node has looked at the thread](../decisions/waker-waits-for-the-look.md), so a thread that is found dead can always give way.
+`test_a_killed_sleeper_takes_nothing_later_though_its_clock_is_ahead` in `clients.overtaken_calls` shows it.

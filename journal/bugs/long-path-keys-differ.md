@@ -10,4 +10,9 @@
 
 **Cost.** Such an `ftok` needs four free descriptors, and time for the square of those folders' number.
 
-**What is left** is `long-path-keys-differ`. Linux tells nobody the name of a folder that deep if they may not read its parent. Without `/proc` the climb would have to list every folder up to the root, which was not built.
+## The rest is refused
+
+Linux tells nobody the name of a folder that deep if they may not read its parent. Without `/proc` the climb would have to list every folder up to the root. Those cases gave each machine its own key, with a warning, and now give ENAMETOOLONG and a message.
+So does a cluster with no room to remember another path, with ENOSPC, which takes about a million paths. A get with the resulting key -1 [ends the program](key-file-only-on-master.md#the-key--1-is-refused).
+
+Refusing every long path would have saved the climb's 130 lines, but would have failed programs that get the right key today. The test is `test_a_very_long_path_that_cannot_be_read_gives_no_key`.

@@ -17,4 +17,6 @@ for object shards. To the protocol that is a node that is cut off alone.
 
 **Cost.** About four small datagrams a second to each voter from each calling node, in clusters of up to 64. Calls also pause while most voters stall for over 250 ms.
 
-**What is left.** Until its hails have gone unanswered, nothing tells a node of the cut. `test_a_call_waits_on_a_minority_that_has_just_been_cut_off` is expected to fail.
+**What is left.** Until its hails have gone unanswered, nothing tells a node of the cut.
+
+**No longer a known issue.** What is left is not fixed, and is now in [the guarantees](../../docs/guarantees.md#locks-and-calls). See [the verdict](../decisions/refuting-known-issues.md), which also names the test of what holds.

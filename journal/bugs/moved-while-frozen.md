@@ -1,8 +1,8 @@
 # A frozen program runs for an instant when it is moved to another cgroup
 
-**Open.** This is what remains of [moved-process-unfenced](moved-process-unfenced.md).
+This is what remains of [moved-process-unfenced](moved-process-unfenced.md).
 
-The kernel wakes the moved process before it tells anyone, so that process runs until the warden's SIGKILL arrives. `test_a_frozen_program_that_is_moved_out_never_runs` shows it, and is expected to fail.
+The kernel wakes the moved process before it tells anyone, so that process runs until the warden's SIGKILL arrives.
 The first and the last of these ways were built, and only the last was kept. The test machine's kernel refused the fourth.
 
 | Way | Why not |
@@ -29,3 +29,5 @@ The hook was not tried a third time. Two ways that need none were weighed, and n
 | a hardware breakpoint, with SIGKILL as its signal, where each frozen thread will resume | a signal that comes during the freeze makes it resume in a handler, whose address cannot be read from outside. A debugger may have the registers |
 
 Only killing in place of freezing is exact, and a 3 s loss of the council would then end every job.
+
+**No longer a known issue.** What is left is not fixed, and is now among [the assumptions](../../docs/guarantees.md#what-is-assumed). See [the verdict](../decisions/refuting-known-issues.md), which also names the test of what holds.

@@ -51,3 +51,14 @@ In 15 crashes of a neighbour the fix lost no message, where the earlier code los
 
 With 1 ms of delay on busy cores, eighteen receivers of one type got half the throughput. Messages of up to 100 KB were about twice as slow, and ones of up to 900 KB at least three times. Beside those, a neighbour's longest wait rose from about 50 ms to between 250 and 700.
 Two records with large messages and packet loss had calls of 460 to 680 ms outside any fault, which broke the checker's rule that a call is asleep after 150 ms. That was not traced.
+
+## A keep holds up other writes' saves
+
+A model tester read that a kept page cannot be saved for up to 10 s, though it may hold other processes' writes. That is so, and it is not changed. `OnlyTheKeptPagesMissTheirQuietSave` shows that only the kept pages wait, and that they are saved as soon as the keep ends.
+A sealed keep lasts until its claim is answered, so it outlasts 200 ms only while the queue's home is silent. The rule about 200 ms is for an undisturbed cluster. Releases wait, so no released write is at risk.
+
+To save a page is to give up the right to write it. The store would then have to ask for the page after the message had left the queue, which is how [blocked TCP alone lost a message](blocked-tcp-loses-inbox-message.md).
+Ending the keep at 200 ms would thus trade a loss that needs two faults for one that needs one. Saving the contents and keeping the right gains nothing, since a crash loses every page that the node may write.
+
+The simulator therefore lets a message find its page gone if its keep was sealed over 9 s before. A model tester found that this also excused a receive that had sealed nothing, late in a run.
+The check now demands a keep that this receive sealed. It catches the planted bug `unkept-buffer` in 19 of 200 random runs, where it caught 18, and 800 runs without the bug pass.

@@ -1,6 +1,6 @@
 # Retired voters with old folders started a second cluster
 
-We found this while [letting the listed machines retire](../decisions/founding-and-retiring.md). It is fixed for restored files, and open for rolled-back disks.
+We found this while [letting the listed machines retire](../decisions/founding-and-retiring.md). It is fixed for restored files, but not for rolled-back disks.
 
 **How it showed.** Three listed machines were a cluster, which grew, and then they left it. They came back behind a cut with their first folders. They started an empty cluster, and `IPC_EXCL` won on both sides.
 
@@ -18,6 +18,8 @@ An exception for recoveries that hear a surviving member was dropped on paper. T
 
 ## What is left
 
-A snapshot of a disk or of a file system brings the birth time back too, as does a hard link that is moved back. Logs of format 1 have none, nor do some file systems. The new file follows an admission by one write to disk, so a copy in place also passes if most voters crashed just then. `test_retired_voters_whose_disks_are_rolled_back_start_no_second_cluster` shows the first case, and is expected to fail.
+A snapshot of a disk or of a file system brings the birth time back too, as does a hard link that is moved back. Logs of format 1 have none, nor do some file systems. The new file follows an admission by one write to disk, so a copy in place also passes if most voters crashed just then. A test with hard links showed the first case.
 
 **No fix is possible for that** while a restart needs no operator. The voters have exactly the disks that a power cut at the time of the snapshot would have left, and behind the cut they hear exactly the same. They must start in that case, so they start in this one.
+
+**No longer a known issue.** What is left is not fixed, and is now among [the assumptions](../../docs/guarantees.md#what-is-assumed). See [the verdict](../decisions/refuting-known-issues.md), which also names the test of what holds.

@@ -10,4 +10,11 @@
 
 **Cost.** None.
 
-**What is left** is `one-parent-for-unnamed-starts`. We had no Intel MPI, PBS, LSF, Flux or PALS to look at.
+## Other launchers
+
+`one-parent-for-unnamed-starts` was the rest. The id now comes from the variable by which Intel MPI, old Open MPI, PALS or Flux names a start, or PBS or LSF a job. Those names are from our knowledge of them: we had none to run.
+A batch system's job counts only if that system started the rank itself, since another launcher may pass its variables to some ranks and not to others.
+
+A launcher that sets a rank and none of these keeps the one constant parent. Nothing tells its starts apart, as for [any unknown launcher](one-parent-for-all-jobs.md). To give each of its daemons its own id would part the ranks of every such job, where today only two jobs at once in one key space meet.
+
+The test is `test_two_starts_of_other_launchers_are_two_parents`.

@@ -14,3 +14,5 @@ A process that does not create the object gets ENOENT, which was loud already.
 **Test.** tests/cli/test_outside_keys.py.
 
 **What stays.** The message goes to the agent's log, not to the process. An object that lasts under 5 s can be missed, and a machine with more than 16 keys of one kind takes several rounds.
+
+**No longer a known issue.** What is left is not fixed, and is now among [the assumptions](../../docs/guarantees.md#what-is-assumed). See [the verdict](../decisions/refuting-known-issues.md), which also names the test of what holds.

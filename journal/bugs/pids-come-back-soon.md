@@ -41,3 +41,5 @@ Keeping it only for a large cluster would not work, since stops one by one shrin
 | Large ranges that shrink as nodes join | A live process cannot give its pid back. |
 | A warning at each rewind | Every shell loop would get it. |
 | A warning for a message older than the process whose pid is its type | Shot numbers and pids overlap, so right programs would get it. A stale pid in a segment cannot be seen at all. |
+
+**No longer a known issue.** What is left is not fixed, and is now in [the reference](../../docs/reference.md). See [the verdict](../decisions/refuting-known-issues.md), which also names the test of what holds.

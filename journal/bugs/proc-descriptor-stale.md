@@ -3,7 +3,9 @@
 The model tester clients found it. A watchdog that kept `/proc/PID/stat` or `/proc/PID` open still read state S after the death,
 where Linux gives ESRCH. The descriptor is of a plain copy, which was renewed only when a path was looked up.
 
-Now a read from the start of a copy, and a look at an entry of a held folder, ask the process's node again (shim/proc/held_copies.h).
+## The first fix, in the shim
+
+A read from the start of a copy, and a look at an entry of a held folder, asked the process's node again.
 The new copy takes the descriptor's number, so the rest of the text is of the same moment. Programs hold these descriptors to be
 safe from the reuse of pids, so each copy carries its process's time of birth as its time of access, and another birth gives ESRCH.
 
@@ -22,5 +24,9 @@ A dynamic program's `sendfile` and `splice` now give EINVAL, as Linux does for t
 
 We weighed a private memfd for each `open`, rewritten in place, which would keep offsets together. It would not mend `stdin`. Writing it counts against the program's
 `RLIMIT_FSIZE`, and fails after a change of user. So it was not built.
+
+## The fix that ended it
+
+The copies are now [a FUSE file system](../decisions/copies-of-proc.md), and all of the above is gone, except the look at an entry of a held folder.
 
 Tests: those about open entries and descriptors in tests/clients/test_identities.py.

@@ -6,8 +6,8 @@ A model tester found this in [the turns of readers and writers](pinned-read-only
 
 **Cause.** One instruction needed the page in both mappings, and each fault took it from the other.
 
-**Fix.** A write by a process that is a private reader of the segment hides nothing.
+**Fix.** A private reader keeps its own write access. At first its writes hid nothing at all, which [exposed other readers too](pinned-read-only-attachment.md#pins-and-writers-that-read-too).
 
 **Test.** `test_one_instruction_copies_from_a_read_only_attachment_to_a_writable_one` in `memory.private_copies`.
 
-**Cost.** Beside such a writer, a driver's copy can again be stale until the next sweep, as in 0.6.0.
+**Cost.** In such a writer, a driver's copy can miss its own stores until the next sweep.

@@ -12,4 +12,5 @@
 
 ## What is left
 
-This is `faulting-handler-risks-pages`. A handler's fault repeats for ever if the fault's own handler just returns, and the prover sees no loop in that. The tester lost 1,535 pages so. No fix was built; one is to allow no proof beside a crash handler that can return. `test_nothing_is_claimed_beside_a_handler_whose_fault_can_repeat_for_ever` is expected to fail. Its first form used SIGSEGV and hung, probably because the judge needs that signal.
+A handler's fault repeats for ever if the fault's own handler just returns, and the prover saw no loop in that. The tester lost 1,535 pages so. That was `faulting-handler-risks-pages`.
+It is fixed by [latches](../decisions/latches-before-handlers.md): a crash handler's latch is never left open for a proof, and there is no proof beside one that has no latch. The tests are `refault` in `proofs.handlers`, and `test_nothing_is_claimed_beside_a_handler_whose_fault_can_repeat_for_ever`.

@@ -16,4 +16,10 @@ A change to either gives EPERM and a message, and so does a call about a group's
 
 **Cost.** Three more functions of libc are replaced. Each such call of a static program goes by way of the tracer, even one about itself.
 
-**What is left** could be fixed, and was not tried. A change needs a question that carries data to a relay. `ioprio_get`, `sched_getattr` and their kin still give ESRCH.
+## The other calls
+One table now has the calls about scheduling, I/O priority, limits and memory nodes, with the place of their pid (`kSchedulingCalls`). Those that the copy cannot answer give EPERM and a message for a live process of another node, and ESRCH only for a dead one.
+`chdir` and `realpath` follow such a process's `cwd` and `exe`, and give EACCES and a message for the rest of its folder. The table also showed that `syscall(SYS_prlimit64)` had been passing only three of its arguments.
+
+The tests are `test_no_call_about_another_nodes_process_takes_it_for_dead` and the next. The wrappers of glibc 2.41's `sched_getattr` and `sched_setattr` were not run.
+
+**What is left** gives ESRCH or no match: a `glob` that was linked before glibc 2.27, a static program's `tgkill` with a signal, and the calls of debuggers, such as `ptrace` and `process_vm_readv`. To check the second would stop every signal that a static runtime sends its own threads.

@@ -13,3 +13,5 @@ the shim and the tracer know a copy by its path.
 The same tester saw `cp` refuse such a file, as it did in 0.4.0: each look made a new copy, so `stat` and `fstat` gave two inodes. For libc's callers the number now comes from the path.
 
 **Tests.** `test_commands_that_share_a_descriptor_share_its_offset` and `test_an_entry_can_be_copied`.
+
+**Since then** the copies have become [a FUSE file system](../decisions/copies-of-proc.md), which ended all three.

@@ -25,3 +25,5 @@ A node that has run programs has two histories in one range, and one cursor. Say
 So no choice gives both more than half a range. A node skips only once, and not after it has gone round, since any user can restore a snapshot, and could wind the cursor to pids that have just been used.
 
 A node that has crashed or left took its cursor with it. To know that, the cluster would have to replicate each fork. A lost directory forgets the pids too.
+
+**No longer a known issue.** What is left is not fixed, and is now in [the reference](../../docs/reference.md). See [the verdict](../decisions/refuting-known-issues.md), which also names the test of what holds.

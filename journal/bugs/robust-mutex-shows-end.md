@@ -1,6 +1,6 @@
 # A robust mutex shows its owner's end early
 
-Found by the model tester `clients`, and still open. During a cut, a mutex outside any segment gave EOWNERDEAD while its owner's undo and saves could not be committed.
+Found by the model tester `clients`. During a cut, a mutex outside any segment gave EOWNERDEAD while its owner's undo and saves could not be committed.
 
 **Cause.** glibc puts each mutex at the head of its thread's robust list, before the [exit word](../decisions/held-exits.md). Linux also frees mutexes before it applies an undo, so no answer is wrong. But a crash can lose pages that the end had announced.
 
@@ -37,4 +37,4 @@ We had guessed that nothing can hold a thread before the kernel reads its list. 
 
 Another idea was that a process with a robust list or a shared mapping is never silent. That cannot help. Silence only decides what another process's release saves, and here nobody makes a release: the kernel itself stores to the mutex. The bug shows even with no segment.
 
-**Test.** `test_a_robust_mutex_shows_no_end_during_a_cut` is expected to fail.
+**No longer a known issue.** What is left is not fixed, and is now in [the reference](../../docs/reference.md). See [the verdict](../decisions/refuting-known-issues.md), which also names the test of what holds.

@@ -21,11 +21,6 @@ Another job's space that was not chosen in this one gets the same refusal. The t
 
 Refusing every other job's space but for `--space` would have broken tasks that set the variable, as the manual allows. Keeping the inner job's tasks in the outer space needs no refusal, but would silently join two inner jobs that are apart today.
 
-A script that is already inside Keyspan, and starts its master with no `keyspan run`, is not checked. Like any program, it stays in its space.
+## A master that `keyspan run` does not check
 
-## Why the rest stays
-
-That is `salloc-splits-job`. Such a master has only a job's id in its environment. If that moved it to the job's space, it would leave the objects of the script that started it, and of workers that come by `ssh`. That was the first fix, which failed.
-Nothing at its start says which of these it will talk to, and the same goes for refusing it: every command in such a shell has that variable.
-
-Without `PrologFlags=Alloc`, Slurm has run nothing of ours when the master starts. The node then looks like one at a site with no hooks, where the default space is right.
+A script that is already inside Keyspan starts its master with no `keyspan run`. And without `PrologFlags=Alloc`, the job's space does not exist yet. Both are now [refused when the job really splits](../decisions/one-key-in-a-slurm-job.md).

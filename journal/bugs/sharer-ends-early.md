@@ -25,4 +25,6 @@ A sharer has no word, and shows its end early unless a forebear has the memory, 
 - came from a dynamic program's inline `clone`;
 - has a pid namespace or a seccomp filter of its own.
 
-[A few kinds of thread](threaded-end-shows-early.md) have none either, and `test_a_first_thread_without_a_robust_list_shows_no_end_during_a_cut` is expected to fail. A tracer's exit stop needs no word, but [a kill can end it](robust-mutex-shows-end.md#a-hold-before-the-list-is-read).
+[A few kinds of thread](threaded-end-shows-early.md) have none either. A tracer's exit stop needs no word, but [a kill can end it](robust-mutex-shows-end.md#a-hold-before-the-list-is-read).
+
+**No longer a known issue.** What is left is not fixed, and is now in [the reference](../../docs/reference.md). See [the verdict](../decisions/refuting-known-issues.md), which also names the test of what holds.

@@ -13,3 +13,5 @@ A model tester found this while checking [the fix for fatal alarms](fatal-alarm-
 **Test.** `test_a_sleeper_that_died_in_a_fault_leaves_what_is_posted_later` in tests/clients/test_held_calls.py.
 
 **Cost, and what is left.** A dead thread's claim takes one more hop. A claim that is itself delayed makes the death seem later, so a node that receives but cannot send can still lose a message that was sent before its suspicion. So can the first 300 ms of an agent's stall. After a move of the head, the date is off by the difference between the two wall clocks.
+
+**Since replaced.** Nothing is dated now: the [waker waits for a look at the thread](../decisions/waker-waits-for-the-look.md).

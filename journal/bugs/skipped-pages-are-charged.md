@@ -14,6 +14,7 @@ a program which touches its whole segment first is never refused later. The skip
 
 **Fix.** A guess opens blank pages ahead only in a run whose every page has been seen to get data, and only for an eighth of that run's length (`core/pages/prefetch/fills`). Any other blank page is opened at its own fault, or by a proof.
 So a loop that skips pages pays for none of them. A dense run that is not proven can still be charged an eighth more, and at most 1 MB, at its end.
+After its first 8 MB or so, a run is only [sampled](../decisions/shard-loops.md#bulk), so a loop that then begins to skip a few pages can pay for about 1 MB of them.
 
 | Other idea | What stands against it |
 |---|---|

@@ -1,5 +1,7 @@
 # A 32-bit spread worker could not seek
 
+**Now.** [Every forwarded file is now a FUSE stream](../decisions/spread-streams.md). Such calls are refused; see `spread.refusals`. The rest of this page is about 0.7.0.
+
 **Found by** a model tester. `lseek` gave ESPIPE, so a header that the program rewrote landed at the file's end.
 
 **Cause.** An inherited file is a stream to the worker's kernel, and the filter held only those 32-bit calls that concern pipes.

@@ -1,5 +1,7 @@
 # `io_submit` read the wrong bytes of a forwarded file, and was then refused
 
+**Now.** [Every forwarded file is now a FUSE stream](../decisions/spread-streams.md). Such calls are refused; see `spread.refusals`. The rest of this page is about 0.7.0.
+
 **Found by** a model tester, after [a worker's own files were forwarded](spread-imitated-its-files.md). A read at offset 9,000 gave the bytes at 0. The first repair gave EINVAL.
 
 **Cause.** An inherited file is a stream, so the runner ignored the offset in each FUSE request.

@@ -1,6 +1,8 @@
 # After an append, a spread worker's offset is not at its record
 
-**Found by** a model tester, whose worker appended to `/dev/stdout` and noted `ftell` in an index. This bug is open, and no fix was built.
+**Now.** [Every forwarded file is now a FUSE stream](../decisions/spread-streams.md). The stand-in opens the file again, and has its offset, so this is fixed. The rest of this page is about 0.7.0.
+
+**Found by** a model tester, whose worker appended to `/dev/stdout` and noted `ftell` in an index.
 
 **Cause.** A forwarded file that is opened again has its offset in the worker's kernel. That takes it from the last size that it knows of, while the stand-in appends at the true end.
 

@@ -1,6 +1,6 @@
 # A spread worker's `close` frees an `flock` late
 
-This bug is mended for forwarded pipes and files, and is otherwise open.
+**Now.** [Every forwarded file is now a FUSE stream](../decisions/spread-streams.md). A thread that closes a file that has been locked is kept until the real one is closed, so this is fixed, [except in an exit or `exec`](spread-closed-input-takes-write.md). The rest of this page is about 0.7.0.
 
 **Found by** a model tester. A worker opened its forwarded log again, locked it, closed it, and wrote to a pipe. The master then tried the lock, and 24 tries of 300 failed. None does on the bare kernel.
 

@@ -1,5 +1,13 @@
 # A dead spread worker's write overwrote the next lock holder's
 
+**Now.** [Every forwarded file is now a FUSE stream](../decisions/spread-streams.md). A killed thread stays in its call until that is answered, and the stand-in begins no call once the worker's node may have been expelled. `test_a_crashed_workers_last_write_never_lands_after_its_lock_is_free` in `spread.suite` failed before.
+
+That left a regression. If root killed the runner, its end aborted its FUSE connection. If root stopped the node, that gave up on stuck programs after 3 s. Either way the undo could come before the lease's end.
+So the runner leaves a copy of its device in a socket that the agent shares, and takes it back when it means to disconnect. After any other end, the agent keeps it until each open call is answered or past its deadline. The threads stay in their calls meanwhile, as after a crash. A stop waits as long.
+The same test covers both ways. It costs the agent one descriptor for each guest.
+
+The rest of this page is about 0.7.0.
+
 **Found by** a model tester, who stalled the starting node for 1.5 s and killed a worker that held a `SEM_UNDO` lock.
 
 **Cause.** A fatal signal ends a call that the filter holds, while the stand-in has yet to make it.

@@ -1,5 +1,7 @@
 # A `dup2` from a file to a pipe made other threads read zeros
 
+**Now.** [Every forwarded file is now a FUSE stream](../decisions/spread-streams.md). There is no local pipe with a mark, so this is fixed. The rest of this page is about 0.7.0.
+
 **Found by** a model tester. Eight threads read standard input, a forwarded file, while one put a forwarded pipe over it. Some reads gave zeros, in 12 of 30 runs. 0.6.0 passes.
 
 **Cause.** The call was held as the file's, but the runner then read the pipe's flags. It took them for those of a file that had been opened again, and let the call go on to the kernel, which read the local pipe's mark.

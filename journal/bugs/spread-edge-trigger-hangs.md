@@ -1,5 +1,7 @@
 # A spread worker that used EPOLLET missed its second request
 
+**Now.** [Every forwarded file is now a FUSE stream](../decisions/spread-streams.md). The stand-in passes on each edge of the real pipe, so this is fixed. The rest of this page is about 0.7.0.
+
 **Found by** a model tester, with a master that sent one request of 8 bytes at a time.
 
 **Cause.** A read that got all that it asked for left the local pipe marked as readable. If the next request came before the next poll, the mark never changed, so there was no edge.

@@ -1,5 +1,7 @@
 # A spread worker's failed `splice` lost its bytes
 
+**Now.** [Every forwarded file is now a FUSE stream](../decisions/spread-streams.md). A `splice` from the worker's own pipe is the kernel's, which keeps what it could not write. One from a forwarded file is refused, and takes nothing. The rest of this page is about 0.7.0.
+
 **Found by** reading. With a limit of 5,000 bytes on its file, a worker's splices emptied a pipe of 30,000.
 
 **Cause.** The runner read the pipe and then wrote. Linux keeps the pipe locked, and takes only what it has written.

@@ -1,5 +1,7 @@
 # A large read into a partly bad buffer skipped input
 
+**Now.** [Every forwarded file is now a FUSE stream](../decisions/spread-streams.md). A read asks only for what its caller's memory can take, so this is fixed. The rest of this page is about 0.7.0.
+
 **Found by** a model tester, in [the fix for torn reads](spread-large-reads-tear.md). No release has it.
 
 **Cause.** The whole read moved the offset by more than the caller could take. A negative count was also taken for a large one.

@@ -1,5 +1,7 @@
 # A forwarded file could not be mapped, and a forwarded terminal was none
 
+**Now.** [Every forwarded file is now a FUSE stream](../decisions/spread-streams.md). A terminal is one in both directions, and its reads time out. Either end of a pipe can be opened. What is left is refused; see `spread.refusals`. The rest of this page is about 0.7.0.
+
 **Found by** model testers. A `printf` to a terminal waited in libc's buffer. With `--loose-files`, a shared mapping that worked in 0.6.0 gave ENODEV.
 
 **Cause.** The worker has a pipe or a FUSE file in place of the real one.

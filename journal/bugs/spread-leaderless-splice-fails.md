@@ -1,6 +1,8 @@
 # A spread worker's `sendfile` failed after its first thread had ended
 
-**Found by** a model tester, in 5 runs of 5, with no race. 0.6.0 passes. This bug is open, and no fix was built.
+**Now.** [Every forwarded file is now a FUSE stream](../decisions/spread-streams.md). The runner copies no descriptor, so this is fixed. The rest of this page is about 0.7.0.
+
+**Found by** a model tester, in 5 runs of 5, with no race. 0.6.0 passes.
 
 **Cause.** It was read, not traced. The runner copies a descriptor through a pidfd of the first thread, which has none any more. The same job passes if its output is a pipe, which is unexplained.
 

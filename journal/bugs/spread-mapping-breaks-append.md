@@ -1,5 +1,7 @@
 # An append after a mapping exceeded a small file's size limit
 
+**Now.** [Every forwarded file is now a FUSE stream](../decisions/spread-streams.md). Nothing moves a file's end for a mapping, so this is fixed. The rest of this page is about 0.7.0.
+
 **Found by** a model tester, in [the fix for mappings of grown files](spread-new-mapping-has-old-size.md).
 
 **Cause.** That fix leaves the kernel's size at 2^62 until a read comes short or `fstat` is called. The kernel checks an append against that size. `io_submit` did the same.

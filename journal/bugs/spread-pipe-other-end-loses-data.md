@@ -1,5 +1,7 @@
 # A spread worker's write to the other end of its input went nowhere
 
+**Now.** [Every forwarded file is now a FUSE stream](../decisions/spread-streams.md). The stand-in opens either end of the real pipe, which fixes this and its mirror image. The rest of this page is about 0.7.0.
+
 **Found by** a model tester, with `echo token > /dev/fd/N` for a pipe that the worker had only for reading.
 
 **Cause.** The `open` gives the local pipe that only shows readiness. The stand-in has just one end of the real one.

@@ -1,6 +1,8 @@
 # A record lock on a forwarded file is not the worker's own
 
-**Found by** reading. This bug is open.
+**Now.** [Every forwarded file is now a FUSE stream](../decisions/spread-streams.md). A record lock on one is refused with ENOLCK and a line; see `spread.refusals`. The rest of this page is about 0.7.0.
+
+**Found by** reading.
 
 **Cause.** The stand-in [locks an open file for each process](spread-locks-and-copies.md#locks), while a lock by the path is the worker's, in its own kernel.
 

@@ -1,5 +1,7 @@
 # A spread worker that was stopped and then killed took later input
 
+**Now.** [Every forwarded file is now a FUSE stream](../decisions/spread-streams.md). A call that is turned back starts again after its thread's signals, and the stand-in's SIGCONT handler cancels one that it has not begun. That fixes all three forms. The rest of this page is about 0.7.0.
+
 **Found by** a model tester. The master stopped a worker, waited for the stop, wrote a task to a shared pipe and killed the worker. With 1 ms of delay, the task was gone in 20 of 20 tries, and a late line reached the log in 18 of 20.
 
 **Cause.** `waitpid` sees the stand-in stop, while the worker has a call on its way. That call waited in the socket, and the stand-in made it when it was woken for the worker's end.

@@ -1,12 +1,12 @@
 # A subreaper got status 0 for a spread worker's orphan
 
-**Found by** a model tester. This bug is open, and no fix was built.
+**Found by** a model tester.
 
 **Cause.** Orphans stay on the worker's node. The subreaper adopts the stand-in's heir, which stands for them all and ends with 0.
 
-**Untried.** An heir for each orphan, with that orphan's pid. It would have to be there before the worker's end shows.
+**Refused.** A worker stays on its node, and says why, if it or a forebear in its job is a subreaper. `/proc` does not show that, so the filter reports each `PR_SET_CHILD_SUBREAPER` to the tracer. The exact way would be an heir for each orphan, with that orphan's pid, before the worker's end shows. It was not tried.
 
-**Test.** `test_a_subreaper_gets_the_status_of_a_workers_orphan` in `spread.differences` is expected to fail.
+**Test.** `test_a_worker_stays_below_a_subreaper_which_gets_its_orphans_status` in `spread.placing`.
 
 **Other leads of that tester,** each seen once and not followed up:
 

@@ -1,6 +1,6 @@
 # A spread worker uses its own machine's local files
 
-**Found by** a model tester. This bug is open.
+**Found by** a model tester. It is not fixed, and is now [an assumption](../../docs/guarantees.md#files-and-programs).
 
 **Cause.** Only the folder, the program and the open files are known at the `exec`. A path that the worker opens later is looked up on its own machine.
 
@@ -13,4 +13,7 @@
 | Forward only the paths that others use | That is known only when the master later opens the file, perhaps from outside Keyspan. |
 | Refuse to open local files | Nearly every program opens its libraries and `/etc`, and many use `/tmp` for themselves. |
 
-**Test.** `test_a_master_finds_the_local_file_that_its_worker_made` in `spread.differences` is expected to fail.
+**A warning.** A job now gets one line when a worker first opens a file for writing on a disk or tmpfs of its own machine. The shim tells the runner of the first such file on each device, and the starting node's agent lets only a job's first line through.
+It cannot tell private scratch from a result, and misses a program with its own seccomp filter. In a local cluster only `/dev/shm` counts. fanotify would see every write, but takes one of root's 128 groups for each worker.
+
+**Tests.** `test_a_job_hears_once_that_its_workers_write_local_files`. `test_a_workers_local_file_is_on_its_own_machine_only` in `spread.differences` checks what does hold.

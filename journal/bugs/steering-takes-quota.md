@@ -14,6 +14,7 @@ Page steering did the same: a writer's node gathered all 24 MB of a segment, whe
 |---|---|
 | Count the kept room in `spare_room` | A queue moves while it is small, and grows afterwards. Drains use that figure too. |
 | Keep only the shards that hold a quota's objects | All spaces share the shards, and the others' data could still take the kept room. |
+| Move only shards without a quota's objects, into room that no quota keeps | A space that gets its quota later would find its queues gathered, even in a cluster that had quotas all along. |
 | Move shards off a node as it fills | Placement knows nothing of sizes. |
 
 **Tests,** in `tests/clients/test_space_limits.py`:
@@ -26,5 +27,11 @@ Page steering did the same: a writer's node gathered all 24 MB of a segment, whe
 
 **Cost.** One quota, however small, costs every space the gains of [moving heads](../decisions/moving-heads.md), [heads at writers](../decisions/heads-at-writers.md) and [leaving slow machines](../decisions/leaving-slow-machines.md).
 A master's call takes three hops in place of two, and a saved page can cross the network twice. This was not timed. A cluster with no quota is unchanged.
+
+**Tried and withdrawn:** moves while all quotas together fit in the room that a node keeps for a repair. Such a quota can be spent even if all of it gathers on one node, but it can also be raised.
+A model tester polled 64 queues under a quota of 12 MB, and all their heads moved to that node. The quota was then raised to 190 MB, and only 114 sends of 192 succeeded. That is now the `[raised]` case of the second test.
+
+**Tried and dropped:** [exchanges between two chains of the same nodes](../decisions/heads-beside-quotas.patch). They move no byte to another node, so they are safe beside any quota. But placement uses few distinct chains, and seldom both orders of a pair:
+none of 16 on 8 nodes had its reverse, and 4 of 8 did on 4 nodes. Reversing a chain without an exchange would need placement to bear uneven heads. Moves to other nodes need it to know sizes, and to move shards back when a quota comes or grows.
 
 **Left open,** under `queue-outgrows-its-nodes`: shards that moved, or began to, before the first quota stay where they are. The `[late]` case of the second test shows it, as an expected failure.

@@ -1,6 +1,6 @@
 # A stop ended a sleeper that a third call had shown to be served
 
-This is narrowed, and the rest is open as `stop-undoes-wake`.
+This is narrowed.
 
 **Found by** us, by tracing the failures of `Twin.ParkingChangesNothing` on fresh seeds. It has not been seen on a cluster.
 
@@ -27,14 +27,25 @@ One `semop` posted to two semaphores, and a `GETVAL` of the second showed that t
 
 **Cost.** The whole set waits where one group of its semaphores did. That is usually one claim, but it lasts until the expulsion if the sleeper's node fails just then.
 
+## A wait for zero
+
+One `semop` posted to two semaphores, and a sleeping wait for zero on the second returned. A stop then gave the parked sleeper on the first EINTR, which neither Linux nor POSIX allows.
+That wait's offer was firm, so the home could not hold its answer. It is now an open one while a taker is parked, and its answer waits like any other witness's. `Withdrawal.APostServesAParkedSleeperWithAWaitForAnothersZero` fails without that.
+
+| Way | Fresh runs that fail, of 28,200 | Verdict |
+|---|---|---|
+| as before | 6 | |
+| Give the wait an ordinary offer, in its semaphore's log. | 8 | It puts other calls in doubt. |
+| Restart every parked sleeper that is stopped with an offer. | not counted | One that was stopped before the post lost Linux's EINTR, and `clients.parked_calls` failed. |
+| Only make the offer an open one. | 7 | Chosen. |
+
+In all seven a stopped call starts again, and none gives EINTR. We read the seventh as a stop that outran the offer to a sleeper which nobody had seen.
+
+**Cost.** Two more hops for a wait for zero, only while a taker of its set is parked.
+
 ## What is left
 
-With the look at its sleepers, 9 fresh runs of about 75,000 fail, against 7 of 21,600 before the fix. We read three kinds in them:
+A stop can overtake a wake, and the call then starts again. A receiver's E2BIG can have shown that its message was sent. Holding that answer is untried.
+An earlier search also found two sleepers that stopped together, of which the second got EINTR while the first one's offer was open. These runs did not show it.
 
-- One `semop` posts to two semaphores, and a sleeping wait for zero on the other one returns. An expected failure shows this.
-  A sleeping take there now waits: beside a parked sleeper its offer is neither firm nor assured, and its answer is held while that one has an offer. A change to the dating of calls had brought one of the fixed seeds to this case.
-- A receiver's E2BIG shows that a message was sent. Another expected failure shows that.
-- Two sleepers stop together, and the second gets EINTR while the first one's offer is open.
-
-We tried giving a wait for zero an ordinary offer while any sleeper is parked, so that its answer is held too. Its test passed, but two fresh seeds that had passed now failed: in each, a stopped wait for zero started again where Linux gives EINTR.
-The new offers probably put that sleeper in doubt. It was undone. Holding a queue's E2BIG is untried.
+**No longer a known issue.** What is left is not fixed, and is now in [the reference](../../docs/reference.md). See [the verdict](../decisions/refuting-known-issues.md), which also names the test of what holds.

@@ -11,3 +11,5 @@ A model tester found this.
 **Test.** `test_a_sleeper_that_was_stopped_in_a_cut_takes_nothing_later` in `clients.overtaken_calls`.
 
 **Cost.** A stopped thread's claim takes one more hop.
+
+**Since replaced.** Nothing is dated now: the [waker waits for a look at the thread](../decisions/waker-waits-for-the-look.md).

@@ -11,4 +11,6 @@
 **Cost.** A few reads of `/proc` for each thread after a thaw.
 
 **What is left.** An ioctl gets one interrupt, and during a freeze the freezer has used it. SIGCONT removes a pending SIGSTOP and leaves nothing in the kernel to read, so a stop between two of the agent's looks is then unseen.
-Only a BPF hook on every signal of the machine would see it. That was not built. `test_a_stop_that_ends_during_a_freeze_interrupts_a_semop` is expected to fail.
+Only a BPF hook on every signal of the machine would see it. That was not built.
+
+**No longer a known issue.** What is left is not fixed, and is now in [the reference](../../docs/reference.md). See [the verdict](../decisions/refuting-known-issues.md), which also names the test of what holds.

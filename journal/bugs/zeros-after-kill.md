@@ -44,3 +44,5 @@ A child is covered once the agent has identified it, which for libc's `fork` is 
 **Crowded nodes.** At first, processes got no reader once an eighth of the agent's descriptors were in use. Now all do (`test_no_program_reads_zeros_though_the_agent_has_few_descriptors`), so a given limit serves somewhat fewer.
 
 **Left: `bare-child-reads-zeros`.** The kernel's notice of a fork names no child. One that the shim did not see made, or that is in a pid namespace of its own, has no reader until the agent identifies it. The holders above would cover it, and failed for the reasons given.
+
+**No longer a known issue.** What is left is not fixed, and is now among [the assumptions](../../docs/guarantees.md#what-is-assumed). See [the verdict](../decisions/refuting-known-issues.md), which also names the test of what holds.

@@ -24,7 +24,8 @@ four saves of a whole extent, or 16 of one page.
   writes then paid for the move and ended before it had gained: 6.6 hops a round, where 6.5 are allowed.
 - The writer gives up a shard that it does not write: the smallest, and if possible one with the same nodes, so that nobody's memory grows. Ties are
   scattered, or a run of shards would lose all its seats on that node. A writer of every shard moves nothing.
-- A node takes no shard once half its room for objects is used, or while a repair or a drain is under way. Shards over 5 MB stay.
+- A node takes no shard once half its room for objects is used, or while a repair or a drain is under way. At first, shards over 5 MB stayed, so nothing moved above 10 GB of pages.
+  Now a larger shard's price counts its spare too: one of 16 MB moves after 50 saves of an extent, which have taken longer than the move will. That is from `unit.replication`, and was not timed on real agents.
 
 ## Previewed recalls
 The head now shows a recall to its holder at once, and the committed one still follows from the tail. The holder obeys only as far as it could

@@ -35,12 +35,4 @@
 
 ## Without strict saves
 
-A *private run* is 64 KB or more that one node keeps rewriting, and no other node reads. It stays unsaved once three releases in a row have saved changes to it. It is saved when another node wants it, when its
-writer forks, detaches or exits, and within about six of its own periods after the rewriting stops. That wait is at least 10 ms for each MB of the node's private runs, and a run written twice waits as long
-if no release comes.
-
-The node also guesses, from what any of its processes has done, and gives unused rights back within 200 ms. Pages mapped beyond a run's end, usually an eighth of it at most, count as written. It takes:
-
-- ahead of a sweep, as many pages as the thread has written in a row, if they hold its own data or nobody's;
-- pages that a thread has written at this point of its loop the last few times;
-- another node's data, if this node has written over others' data there before: the pages of a lock that the thread holds or has found free the last four times, the rest of a buffer that it has begun to use, or a page that two slabs share.
+A crash can lose any page of a lazy segment that the dead node had written to: see [one rule for lazy segments](one-lazy-rule.md). Up to 0.7.0 it lost only private runs and a few kinds of guess.

@@ -16,6 +16,8 @@ The shim turns `KEYSPAN_SAVES` into a flag of `shmget`, after clearing whatever 
 A process that clears its environment gets the default. Segments that stand for named semaphores always do.
 
 ## One release for both kinds
+This was so up to 0.7.0. Calls now [leave lazy pages alone](one-lazy-rule.md).
+
 A release does the strict part and the lazy part, and waits for both. Saves are awaited by key space, and a space's lazy segments count as a space of their own. So a release does not wait for a neighbour's lazy pages on their way out.
 An unlock goes alongside its saves only if no strict page is unsaved. Taking a `SEM_UNDO` lock does only the strict part. Working sets are learnt only for lazy pages, although a fault in a strict segment can be their cue.
 

@@ -27,3 +27,12 @@ A program that walks the slots itself, as `ipcrm -a` does with `SEM_STAT`, still
 | Let each node number them densely at `SEM_INFO` | An index would mean different objects on different nodes, and would no longer follow from an id. |
 
 `keyspan space remove` removes a job's objects in parallel.
+
+## A walk over the first `used_ids` indexes
+
+A model tester found a program that tries only as many indexes as `SHM_INFO` counts objects. It finds next to nothing here, and that stays a difference in [the reference](../../docs/reference.md#ids-and-limits).
+
+Such a walk is not right on Linux either, which hands out indexes in rotation. After five segments had been made and removed, it found 0 of the next five on the bare kernel. So it works only where no object has ever been removed.
+A walk up to the index that `SHM_INFO` returns finds all five on both. `test_a_walk_must_go_to_the_highest_index_as_on_linux` shows both.
+
+One more way was weighed: each process could number the objects densely when it calls `SHM_INFO`, and keep those numbers. That would break programs that are right today, which take an index from an id or from another process.

@@ -54,3 +54,5 @@ as it does not between machines. The conformance suite caught that. Each node ha
 ## Why the guess stays
 A name that is guessed to be local is wrong only if it guards something that machines share. Beside another node's segment the process is ended with a message, and beside a keyed one of its own it is warned. What remains is a library's semaphore that guards queues or a shared file.
 A message for that would reach every library that rightly wants one for each machine, and dropping the guess lost a record in the trial above. `KEYSPAN_LOCKS` is the user's word either way.
+
+Since 0.7.0, any System V import keeps a name cluster-wide, and a guess that proves wrong [ends the program](split-locks.md).

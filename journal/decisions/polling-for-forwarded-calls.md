@@ -44,3 +44,6 @@ These had three cores of the same guest at a load of 47, with three runs of each
 ## What is left
 On one core, where nothing polls, a write to the log takes 125 to 150 µs. So the rest is work and not waiting. About half of a pipe's write is in the two agents, and no function stands out.
 A connection from the runner straight to the stand-in would save that half, but needs its own port and key. On a real network the round trip would hide the gain.
+
+## With FUSE streams
+Between local nodes on five cores of a busy machine, `bench/spread-writes` gave 130 to 250 µs for each of many short reads or writes of a forwarded file. A read and a write of a worker's own files took 2.6 µs together, against 1.8 on the bare kernel.

@@ -76,6 +76,8 @@ The cost with no profile was not measured.
 - The first test of a locked address space used a faulting thread. The agent sees no fault from such a process, so no stack was read.
   It now uses a thread that sleeps in `msgrcv`.
 
+Later work on ranking and causes is in [explaining a job](explaining-a-job.md).
+
 ## What remains
 - A wait is timed from when the agent reads it until it answers. The wake-ups on both sides show as *not waiting*, as do `shmat`, futexes
   and faults that the agent has not yet read.

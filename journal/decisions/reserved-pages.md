@@ -1,6 +1,6 @@
 # Reserved pages: the road not taken
 
-This design was prototyped and reviewed by models, and is not in the product.
+This design was [prototyped](reserved-pages.patch) and reviewed by models, and is not in the product. Nor is [its second form](the-gate.md).
 
 ## Problem
 A node must tell another machine before it writes a saved page. Otherwise the survivors of its crash could not know that their copy is old.

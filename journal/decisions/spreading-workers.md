@@ -38,6 +38,8 @@ A guest's exit is [held](held-exits.md) like any other, so its runner's `waitpid
 Each guest has its own cgroup, which the runner kills when the stand-in has gone or its node is expelled. If a guest leaves children or unread output, the stand-in forks an heir for them and ends at once.
 
 ## Files
+This was the first design. [Every forwarded file is now a FUSE stream](spread-streams.md).
+
 - **Output** goes through a pipe of one page, so each piece ends where a write did, and the stand-in writes each piece whole. That keeps `PIPE_BUF`, and a log that all workers share keeps its one offset.
   Since then, [calls on files wait for the stand-in](../bugs/spread-output.md).
 - **Input that others share must not be read ahead.** Every worker inherits its master's terminal, and many keep the reading end of their own result pipe. We first had the pipe send SIGIO as its reader goes to sleep, as we remembered Linux doing.

@@ -137,7 +137,7 @@ x86-64-v3, counts as a formula of the program's own.
 | Limits in `/proc/sys/kernel` | Error | They show the cluster's settings. Writing them, `shm_rmid_forced` or `*_next_id` gives EROFS. | All nodes must agree. |
 | `shm_rss` and `shm_swp` of `SHM_INFO`, and those columns of `/proc/sysvipc/shm` | Allowed | `shm_rss` counts each page once if any node has had it, so it can include untouched pages that were read ahead. `shm_swp` is 0. | Linux too counts a whole huge page for one touch. A page that a node swaps out is still in memory at its shard. |
 | `SHM_HUGETLB` | Error | ENOMEM, or EPERM without `CAP_IPC_LOCK`, as on a machine with no huge pages | Pages move 4 KB at a time. |
-| `shmget` of more than the machines' memory | Allowed | Succeeds, as with `vm.overcommit_memory=1`. A page that [does not fit](../../docs/operate.md#memory) gives SIGBUS, as on a full tmpfs. Set `shmmax` or `shmall` for a bound. | Pages come lazily, from many machines. |
+| `shmget` of more than the machines' memory | Allowed | [Gives ENOMEM](../bugs/huge-segment-granted.md) without `SHM_NORESERVE`, as on Linux. A page that [does not fit](../../docs/operate.md#memory) gives SIGBUS, as on a full tmpfs. Set `shmmax` or `shmall` for a bound. | Pages come lazily, from many machines. |
 | `SHM_LOCK` | Outside | Sets `SHM_LOCKED`, but keeps no page in memory | Pages move between machines. |
 | `SHM_LOCK` without `CAP_IPC_LOCK` | Error | ENOMEM can come sooner: `RLIMIT_MEMLOCK` counts the locked segments that the caller owns, whoever locked them, and those that other calls are just trying to lock | The home keeps only the flag. |
 | Two `SHM_LOCK` calls at once, which together pass `RLIMIT_MEMLOCK` | Message | One gets ENOMEM, as on Linux. If its segment was shown as locked for a moment, it says so. | Each sets its flag, counts again, and steps back if the sum is too high. |

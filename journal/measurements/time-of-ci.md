@@ -21,3 +21,23 @@ Both models replay recorded times on 32 cores. That of ctest gave 852 s for the 
 - `src/core/sysv/home/table.cpp` took 171 s under GCC and 185 s with sanitizers, on a busy machine. No build can be shorter than that file.
 - `install.clone` runs alone for 130 to 240 s, since it compiles the product again.
 - The fault test of aggregators needs 16 cores, so it starts last. Starting it first would save 20 s, but it skips itself on a machine that is too busy.
+
+## Joined units, and a codec without cereal
+
+The aim was 15 minutes for `.ci/run`, and half the time for a first `make demo`. **Both were missed.** This section replaces the list above.
+
+| Change | Gain by itself | How that is known |
+|---|---|---|
+| Walk encoded types without cereal | A whole build took about 64 processor minutes in place of 84. Part of that is cached files. | One run each, on a busy machine |
+| Compile eight files as one unit | 34 processor minutes in place of 64 | The same |
+| clang-tidy on the joined units | All of the lint takes about 70 s, so it still checks everything, and not only what a commit affects. | Two runs |
+| Compile the table's encoding apart | The slowest file takes 60 s in place of 90. | One run each, side by side |
+| `install.clone` builds on four cores, beside other tests | Not timed | |
+| A precompiled header | A quarter to a half of a file's time, which is less than joining gains. Not kept. | Seven files, once each |
+
+A first `make demo` took 133, 123 and 112 s on 32 idle cores, against 150, 158 and 154 for 0.7.0. About 35 s of each is the two jobs.
+
+**What failed.** A header with each embedded file's checksum brought back the chain of waits between libraries, and `make` took 150 s against 0.7.0's 129. The checksums now have targets of their own.
+
+**What stands in the way.** `.ci/run` took 1,562 s: 76 for lint, 228 for the sanitized build and its tests, 139 for the build, and **1,118 for 325 tests**. The cores were about half idle while the tests ran, since most tests wait, and each reserves two or three cores.
+Running more at once would shorten that, but was not tried, since several fault tests fail on starved cores. The sanitized build still takes 180 s; its slowest files are the table's and the agent's units.

@@ -12,7 +12,7 @@ namespace keyspan::sim {
 
 // One life of an agent process: the shipping Node, with simulated surroundings in place of Linux. It
 // outlives its death, so that events which name it stay harmless.
-class Agent final : public Endpoint, Network, council::Storage, node::Host {
+class Agent final : public Endpoint, Network, council::Storage, node::Host, node::ShardThread {
  public:
   struct Hooks {
     std::function<void(const ClusterMap&)> on_map;
@@ -27,6 +27,13 @@ class Agent final : public Endpoint, Network, council::Storage, node::Host {
   // Inputs pile up while it is stalled.
   void set_stalled(bool stalled);
 
+  // Keeps its loop from everything else for so long, of which it has a processor for `work`.
+  void occupy(Duration time, Duration work);
+
+  // From now on it lends its shards for every step, and each loan lasts at least so long. Or it lends no
+  // more.
+  void lend_shards(std::optional<Duration> time);
+
   // As on SIGTERM: kills its programs, tells the council, and soon exits.
   void stop();
   void die(bool powered);
@@ -34,6 +41,7 @@ class Agent final : public Endpoint, Network, council::Storage, node::Host {
   bool alive() const { return node_.has_value(); }
   bool stopping() const { return stopping_; }
   int machine() const { return hardware_.index; }
+  Time now() const { return hardware_.clock.now(); }
   NodeId id() const { return id_; }
   node::Node& node() { return *node_; }
   Ram& ram() { return ram_; }
@@ -67,6 +75,11 @@ class Agent final : public Endpoint, Network, council::Storage, node::Host {
   void on_refused(const std::string& reason) override;
   void on_removed(const std::string& reason, bool drained) override;
   void on_peer_message(NodeId /*from*/, const Bytes& /*note*/) override {}
+  council::Vitals vitals() const override;
+
+  bool is_wanted() const override { return lends_; }
+  void run(std::function<void()> work, std::function<void()> done) override;
+  void await_work() override;
 
   Simulation& sim_;
   Fabric& fabric_;
@@ -78,8 +91,12 @@ class Agent final : public Endpoint, Network, council::Storage, node::Host {
   std::deque<Action> inbox_;
   Instant next_turn_ = kEndOfTime;
   Instant busy_until_{};
+  Duration work_{};  // beside that for packets
   int idle_turns_ = 0;
   Incarnation condemned_ = kNoIncarnation;
+  bool lends_ = false;
+  Duration least_loan_{};
+  std::function<void()> shard_work_;  // until the shards' thread does it
   bool stalled_ = false;
   bool stopping_ = false;
   std::optional<node::Node> node_;

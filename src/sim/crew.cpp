@@ -31,6 +31,7 @@ void Crew::fill_seats() {
   Random& random = sim_.random();
   for (Seat& seat : seats_) {
     if (seat.worker != nullptr && random.below(200) == 0) seat.worker->kill();
+    if (seat.worker != nullptr && random.below(20) == 0) seat.worker->signal(Signal::Ignored);
     if (seat.worker != nullptr && seat.worker->alive()) continue;
     const bool stays = seat.worker != nullptr && seat.worker->programs().running() && random.percent(50) &&
                        std::ranges::binary_search(machines_, seat.worker->programs().agent().machine());

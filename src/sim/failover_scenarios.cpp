@@ -37,6 +37,22 @@ void creation_race_spans_a_failover(Simulation& sim) {
   s.expect(winners == 1);
 }
 
+void sleepers_keep_their_order_across_a_failover(Simulation& sim) {
+  Stage s(sim);
+  Process &first = s.stranger(), &second = s.stranger(), &sender = s.stranger();
+  const int32_t queue = s.make_queue(sender);
+  s.cluster.hardware(machine_of(first)).clock.jump_wall(9s);
+  s.cluster.hardware(machine_of(second)).clock.jump_wall(-9s);
+  s.faults.crash(s.head());
+  const Stage::Answer early = s.begin(first, receive(queue, 0));
+  sim.run_for(100ms);
+  const Stage::Answer late = s.begin(second, receive(queue, 0));
+  s.await_health();
+  s.call(sender, send(queue, 1, "first"));
+  s.call(sender, send(queue, 1, "second"));
+  s.expect(text_of(s.finish(early)) == "first" && text_of(s.finish(late)) == "second");
+}
+
 void undo_applies_once_across_failovers(Simulation& sim) {
   Stage s(sim);
   Process &holder = s.stranger(), &other = s.stranger();
@@ -145,6 +161,7 @@ std::vector<Scenario> failover_scenarios() {
   return {
       {"retry-gets-the-stored-result", retry_gets_the_stored_result},
       {"creation-race-spans-a-failover", creation_race_spans_a_failover},
+      {"sleepers-keep-their-order-across-a-failover", sleepers_keep_their_order_across_a_failover},
       {"undo-applies-once-across-failovers", undo_applies_once_across_failovers},
       {"caller-and-head-confirm-nothing-alone", caller_and_head_confirm_nothing_alone},
       {"minority-holds-both-copies", minority_holds_both_copies},

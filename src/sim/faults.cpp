@@ -158,6 +158,27 @@ Action Faults::foul_weather() {
                });
 }
 
+Action Faults::sicken(int machine) {
+  Fabric& fabric = cluster_.fabric();
+  const int64_t way = sim_.random().below(3);
+  fabric.set_bad_link(machine, way == 0 ? 5 : 0, way == 1 ? 15ms : 0ms);
+  fabric.set_lag(machine, way == 2 ? 10ms : 0ms);
+  return begin(fmt::format("the link of node{} is {}", machine, std::array{"lossy", "full", "long"}[way]),
+               at_risk_from_network({}), [&fabric, machine] {
+                 fabric.set_bad_link(machine, 0);
+                 fabric.set_lag(machine, {});
+               });
+}
+
+Action Faults::relieve(int machine) {
+  const auto set_relieved = [this, id = cluster_.agent(machine)->id()](bool is_relieved) {
+    cluster_.tell_council(cluster_.living(),
+                          [=](council::Participant& node) { node.set_relieved(id, is_relieved); });
+  };
+  set_relieved(true);
+  return begin(fmt::format("node{} is relieved by hand", machine), {}, [=] { set_relieved(false); });
+}
+
 Action Faults::reset_connections(int machine) {
   cluster_.fabric().reset_connections(machine);
   return begin(fmt::format("the connections of node{} break", machine), {}, [] {});

@@ -30,6 +30,8 @@ class Faults {
   Action blip(int machine);  // a cut that the caller ends within a third of the lease
   Action outage();
   Action foul_weather();
+  Action sicken(int machine);   // its link, in one of three ways
+  Action relieve(int machine);  // as an operator would
   Action reset_connections(int machine);
   Action jump_wall_clock(int machine);
   Action fill_disk(int machine);

@@ -3,7 +3,7 @@
 namespace keyspan::sim {
 namespace {
 
-constexpr Duration kPatience = 60s;
+constexpr Duration kFleetPatience = 60s;
 
 // The last few machines have no path to a quarter of the others, though they reach the council.
 void drop_links(Cluster& cluster, int machines) {
@@ -40,7 +40,7 @@ void start_up(Cluster& cluster, const Fleet& fleet, Meter& meter) {
   }
   cluster.boot(fleet.start_spread);
   meter.end_phase("start-up");
-  cluster.sim().require(cluster.sim().run_until([&] { return cluster.calm_for(3s); }, kPatience),
+  cluster.sim().require(cluster.sim().run_until([&] { return cluster.calm_for(3s); }, kFleetPatience),
                         "recovery: the cluster never came to rest");
   meter.end_phase("settling");
   const Duration rest = fleet.rest.value_or(fleet.cold_start > 0ns ? 31s : 0s);

@@ -14,7 +14,7 @@ using pages::Access;
 using sysv::Kind;
 
 constexpr Duration kRoundTrip = 2ms;
-constexpr Duration kPatience = 600s;
+constexpr Duration kJobPatience = 600s;
 constexpr size_t kMostBytesPerProcess = 300;
 constexpr int kSets = 2000;
 constexpr int kQueues = 300;
@@ -37,12 +37,12 @@ void print_time(std::string_view what, Duration time) {
              seconds(time) / seconds(kRoundTrip));
 }
 
-class Job {
+class TimedJob {
  public:
   // One process's semops in one round.
   using Barrier = std::vector<Ops> (*)(int rank, int size, int round, int flags);
 
-  Job(Simulation& sim, const Fleet& fleet)
+  TimedJob(Simulation& sim, const Fleet& fleet)
       : sim_(sim), cluster_(sim, blueprint_for(fleet)), meter_(cluster_) {
     start_up(cluster_, fleet, meter_);
   }
@@ -142,7 +142,7 @@ class Job {
     });
     run_all([&](Process& process, int) { return load(process, id, 'b'); });
     sim_.run_for(2 * cluster_.map().settings.lease);
-    cluster_.await_health(cluster_.living(), kPatience);
+    cluster_.await_health(cluster_.living(), kJobPatience);
   }
 
  private:
@@ -162,7 +162,7 @@ class Job {
         co_await process.sleep(24h);
       });
     }
-    sim_.require(sim_.run_until([&] { return finished == count; }, kPatience), "job: a step never ended");
+    sim_.require(sim_.run_until([&] { return finished == count; }, kJobPatience), "job: a step never ended");
     return sim_.now() - began;
   }
 
@@ -188,7 +188,7 @@ class Job {
     const ShardId shard = sysv::shard_of_id(cluster_.map().settings, id);
     const Placement& placement = cluster_.map().shards[shard];
     const int head = cluster_.audit().agent(placement.chain.front()).machine();
-    const Machine* home = cluster_.agent(head)->node().copy_of(shard, placement.epoch);
+    const Machine* home = cluster_.agent(head)->node().shards().copy_of(shard, placement.epoch);
     const size_t each = home != nullptr ? home->snapshot().size() / processes : 0;
     sim_.require(each <= kMostBytesPerProcess, "job: a home keeps {} bytes for each process", each);
   }
@@ -241,16 +241,16 @@ std::vector<Ops> counter_and_gate(int rank, int size, int round, int flags) {
   return {{op(0, 1, flags)}, {op(1 + round % 2, -1, flags)}};
 }
 
-const std::map<std::string, void (*)(Job&)> kSteps{
-    {"idle", [](Job& job) { job.idle(); }},
-    {"race", [](Job& job) { job.race(); }},
-    {"storm", [](Job& job) { job.storm(); }},
-    {"attach", [](Job& job) { job.attach_and_read(); }},
-    {"attach-stat", [](Job& job) { job.attach_and_stat(); }},
-    {"zero-barrier", [](Job& job) { job.time_barrier(wait_for_zero); }},
-    {"gate-barrier", [](Job& job) { job.time_barrier(counter_and_gate); }},
-    {"reader-crash", [](Job& job) { job.crash_reader(false); }},
-    {"leader-crash", [](Job& job) { job.crash_reader(true); }},
+const std::map<std::string, void (*)(TimedJob&)> kSteps{
+    {"idle", [](TimedJob& job) { job.idle(); }},
+    {"race", [](TimedJob& job) { job.race(); }},
+    {"storm", [](TimedJob& job) { job.storm(); }},
+    {"attach", [](TimedJob& job) { job.attach_and_read(); }},
+    {"attach-stat", [](TimedJob& job) { job.attach_and_stat(); }},
+    {"zero-barrier", [](TimedJob& job) { job.time_barrier(wait_for_zero); }},
+    {"gate-barrier", [](TimedJob& job) { job.time_barrier(counter_and_gate); }},
+    {"reader-crash", [](TimedJob& job) { job.crash_reader(false); }},
+    {"leader-crash", [](TimedJob& job) { job.crash_reader(true); }},
 };
 
 }  // namespace
@@ -261,7 +261,7 @@ std::vector<std::string> job_steps() {
 }
 
 void run_job(Simulation& sim, const Fleet& fleet, const std::vector<std::string>& steps) {
-  Job job(sim, fleet);
+  TimedJob job(sim, fleet);
   for (const std::string& step : steps) {
     kSteps.at(step)(job);
     job.meter().end_phase(step.c_str());

@@ -9,7 +9,7 @@ namespace {
 using sysv::Kind;
 
 constexpr int32_t kBurst = sysv::KeyBorrower::kMissesToBorrow;
-constexpr Duration kHop = 1ms;
+constexpr Duration kLoanHop = 1ms;
 constexpr Duration kSlack = 300ms;
 
 sysv::Request open(int32_t key) { return get(Kind::Set, key, 1, 0); }
@@ -86,7 +86,7 @@ void unheard_recall_waits_out_the_term(Simulation& sim) {
 Blueprint distant_machines() {
   return {.machines = 10,
           .settings = {.object_shards = 64, .page_shards = 1},
-          .weather = {.delay = kHop, .jitter = 1us}};
+          .weather = {.delay = kLoanHop, .jitter = 1us}};
 }
 
 // Runs the routine on every machine, and returns the time until the last has ended.
@@ -111,7 +111,7 @@ void open_storms_go_at_the_pace_of_creation(Simulation& sim) {
     }
   };
   for (const double most_hops : {3.5, 1.0}) {
-    const double hops = seconds(run_everywhere(s, 3, open_all)) / seconds(kKeys * kHop);
+    const double hops = seconds(run_everywhere(s, 3, open_all)) / seconds(kKeys * kLoanHop);
     sim.require(hops < most_hops, "a key took {} hops", hops);
     sim.run_for(4s);
   }
@@ -134,7 +134,7 @@ void short_lived_objects_are_seldom_lent(Simulation& sim) {
       took = sim.now() - began;
     });
     s.await([&] { return took.has_value(); });
-    slow_removals += *took / kHop > 3 ? 1 : 0;
+    slow_removals += *took / kLoanHop > 3 ? 1 : 0;
   }
   sim.note("{} removals were slow", slow_removals);
   sim.require(slow_removals < kRounds / 25, "{} removals were slow", slow_removals);

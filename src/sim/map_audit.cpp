@@ -1,5 +1,7 @@
 #include "sim/map_audit.h"
 
+#include <ranges>
+
 #include "base/probe.h"
 
 namespace keyspan::sim {
@@ -40,15 +42,21 @@ void MapAudit::on_map(const ClusterMap& map) {
 }
 
 void MapAudit::check_members(const ClusterMap& map) {
+  const auto count = [&](auto test) { return std::ranges::count_if(std::views::values(map.members), test); };
+  sim_.require(count(&Member::is_relieved) == 0 || count([](const Member& each) {
+                                                     return each.stays() && !each.is_relieved();
+                                                   }) >= map.settings.copies,
+               "council: reliefs leave fewer nodes than copies");
   for (const auto& [id, before] : newest_.members) {
     const Member* after = map.find(id);
     if (after != nullptr && *after == before) continue;
     Agent& node = agent(id);
-    sim_.note("map {}: node{} is {}", map.version, node.machine(),
-              after == nullptr
-                  ? "out"
-                  : fmt::format("incarnation {}{}{}", after->incarnation,
-                                after->suspected ? ", suspected" : "", after->draining ? ", draining" : ""));
+    sim_.note(
+        "map {}: node{} is {}", map.version, node.machine(),
+        after == nullptr
+            ? "out"
+            : fmt::format("incarnation {}{}{}{}", after->incarnation, after->suspected ? ", suspected" : "",
+                          after->draining ? ", draining" : "", after->is_relieved() ? ", relieved" : ""));
     if (before.incarnation == kNoIncarnation ||
         (after != nullptr && after->incarnation == before.incarnation)) {
       continue;

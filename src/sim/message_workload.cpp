@@ -21,7 +21,8 @@ class MessageWorkload final : public Workload {
       : Workload(cluster, tempo, cluster.sim().random().between(3, 7)),
         senders_(random_.between(1, seats() - 1)),
         longest_(random_.one_of({16, 16, 200, 3000, 7000})),
-        types_(random_.between(1, kTypes)) {
+        types_(random_.between(1, kTypes)),
+        inbox_share_(random_.one_of({0, 0, 50, 100})) {
     sim_.every(kSettling / 4, [this] { note_sleepers(); });
   }
 
@@ -34,6 +35,7 @@ class MessageWorkload final : public Workload {
   }
 
   Task work(Process& process, int seat) override {
+    if (seat >= senders_ && random_.percent(inbox_share_)) co_await make_inbox(process);
     for (co_await think(process); carries_on() && !removed_;) {
       if (seat < senders_) {
         co_await send_one(process);
@@ -98,6 +100,16 @@ class MessageWorkload final : public Workload {
     bool found_none = false;
   };
 
+  // It goes with the process.
+  static Task make_inbox(Process& process) {
+    const sysv::Result made = co_await process.call(get(sysv::Kind::Segment, IPC_PRIVATE, 1, kCreate));
+    if (made.value < 0) co_return;
+    const auto id = static_cast<int32_t>(made.value);
+    const sysv::Result attached = co_await process.call(attach(id));
+    if (attached.value >= 0) process.set_inbox(attached.segment);
+    co_await process.call(control(sysv::Kind::Segment, id, IPC_RMID));
+  }
+
   Task send_one(Process& process) {
     std::string text = fmt::format("{:<8}", messages_.size());
     text.resize(random_.between(8, longest_), static_cast<char>(random_.between('a', 'z')));
@@ -125,6 +137,9 @@ class MessageWorkload final : public Workload {
     mine.found_none = flags != 0 && result.value == -ENOMSG;
     if (result.value >= 0) {
       take(mine, result);
+    } else if (result.value == -EFAULT && cluster_.audit().pages_lost()) {
+      process.kill();
+      co_await process.sleep(0ns);
     } else if (!mine.found_none && result.value != -EINTR && !removed_) {
       unexpected(process, "messages: msgrcv", result);
     }
@@ -210,6 +225,7 @@ class MessageWorkload final : public Workload {
   const int senders_;
   const int longest_;
   const int types_;
+  const int inbox_share_;  // the percentage of receivers whose buffer is in a segment
   int32_t id_ = 0;
   bool removed_ = false;
   std::deque<Message> messages_;

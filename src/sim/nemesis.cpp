@@ -21,29 +21,12 @@ Nemesis::Nemesis(Cluster& cluster, Crew& crew)
       lease_(cluster.blueprint().settings.lease),
       reckless_(random_.percent(10)) {
   using N = Nemesis;
-  const std::array all{&N::crash,
-                       &N::crash,
-                       &N::crash,
-                       &N::crash_twice,
-                       &N::crash_in_turn,
-                       &N::drain,
-                       &N::join,
-                       &N::stall,
-                       &N::stall,
-                       &N::hurt_warden,
-                       &N::isolate,
-                       &N::isolate,
-                       &N::isolate_chain,
-                       &N::cut_pair,
-                       &N::cut_one_way,
-                       &N::cut_at_random,
-                       &N::blip,
-                       &N::outage,
-                       &N::foul_weather,
-                       &N::reset_connections,
-                       &N::jump_wall_clock,
-                       &N::fill_disk,
-                       &N::block_connections};
+  const std::array all{
+      &N::crash,           &N::crash,     &N::crash,         &N::crash_twice,  &N::crash_in_turn,
+      &N::drain,           &N::join,      &N::stall,         &N::stall,        &N::hurt_warden,
+      &N::isolate,         &N::isolate,   &N::isolate_chain, &N::cut_pair,     &N::cut_one_way,
+      &N::cut_at_random,   &N::blip,      &N::outage,        &N::foul_weather, &N::reset_connections,
+      &N::jump_wall_clock, &N::fill_disk, &N::sicken,        &N::relieve,      &N::block_connections};
   for (int kinds = random_.between(1, 6); kinds > 0; --kinds) repertoire_.push_back(random_.pick(all));
   if (reckless_) repertoire_.push_back(&N::crash_twice);
 }
@@ -203,6 +186,9 @@ void Nemesis::block_connections() {
   const bool data_packets_too = random_.percent(50);
   hold(faults_.block_connections(machine, data_packets_too), random_.spread(500ms, 30s));
 }
+
+void Nemesis::sicken() { hold(faults_.sicken(victim()), random_.between(4s, 12s)); }
+void Nemesis::relieve() { hold(faults_.relieve(victim())); }
 
 void Nemesis::blip() {
   const Duration span = random_.between(10ms, lease_ / 3);

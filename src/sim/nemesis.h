@@ -53,6 +53,8 @@ class Nemesis {
   void reset_connections();
   void jump_wall_clock();
   void fill_disk();
+  void sicken();
+  void relieve();
 
   Cluster& cluster_;
   Crew& crew_;

@@ -10,18 +10,18 @@ namespace {
 using pages::kExtentPages;
 using pages::PageIndex;
 
-constexpr Duration kHop = 3ms;
-constexpr int kMachines = 10;
+constexpr Duration kPageHop = 3ms;
+constexpr int kPageMachines = 10;
 constexpr PageIndex kExtents = 128;
 
 // One process on each machine, and a segment with one extent in each page shard.
 class PageCourse : public Stage {
  public:
   explicit PageCourse(Simulation& sim)
-      : Stage(sim, Blueprint{.machines = kMachines,
+      : Stage(sim, Blueprint{.machines = kPageMachines,
                              .settings = {.object_shards = 64, .page_shards = kExtents},
-                             .weather = {.delay = kHop, .jitter = 1us}}) {
-    for (int machine = 0; machine < kMachines; ++machine)
+                             .weather = {.delay = kPageHop, .jitter = 1us}}) {
+    for (int machine = 0; machine < kPageMachines; ++machine)
       processes.emplace_back(&spawn(machine))->reserve_processor();
     const uint64_t size = kExtents * kExtentPages * pages::kPageSize;
     const sysv::Result made = call(*processes[0], get(sysv::Kind::Segment, IPC_PRIVATE, size, kCreate));
@@ -66,6 +66,20 @@ class PageCourse : public Stage {
     return hops + change(process, lock, 1);
   }
 
+  // All begin at once. Returns the hops until the last has written.
+  int64_t write_in_line(const std::vector<Process*>& writers, PageIndex page) {
+    const Instant began = sim.now();
+    size_t written = 0;
+    for (Process* writer : writers) {
+      writer->touch(segment_, page, pages::Access::Write).then([&](char* bytes) {
+        count_write(bytes, page);
+        ++written;
+      });
+    }
+    await([&] { return written == writers.size(); });
+    return (sim.now() - began) / kPageHop;
+  }
+
   // Writes a slab that its code proves, at 10 pages a millisecond. Gives the longest wait after its first
   // page.
   Task sweep(Process& process, pages::PageRange slab, std::optional<Duration>& waited) {
@@ -104,7 +118,7 @@ class PageCourse : public Stage {
     std::optional<int64_t> hops;
     std::move(pending).then([&](const Result& result) {
       check(result);
-      hops = (sim.now() - began) / kHop;
+      hops = (sim.now() - began) / kPageHop;
     });
     await([&] { return hops.has_value(); });
     return *hops;
@@ -139,6 +153,15 @@ void lock_write_unlock_takes_four_round_trips(Simulation& sim) {
                 hops[1], hops[2]);
   }
   s.expect(s.heads(writer, page) && s.page_chains() == chains);
+}
+
+// A turn takes three hops. Asking the next node whether it lives adds none.
+void line_for_a_page_costs_no_hop(Simulation& sim) {
+  PageCourse s(sim);
+  s.write_in_line(s.processes, 0);  // makes the connections
+  sim.run_for(1s);
+  const int64_t hops = s.write_in_line(s.processes, 0);
+  sim.require(hops <= 3 * kPageMachines + 2, "the line took {} hops", hops);
 }
 
 // To the head, which is the writer, to the tail, and back.
@@ -188,8 +211,8 @@ void slab_edge_costs_no_wait(Simulation& sim) {
     });
   }
   s.await([&] { return waited[0] && waited[1]; });
-  sim.require(*waited[0] + *waited[1] < kHop, "they waited {} and {} hops", *waited[0] / kHop,
-              *waited[1] / kHop);
+  sim.require(*waited[0] + *waited[1] < kPageHop, "they waited {} and {} hops", *waited[0] / kPageHop,
+              *waited[1] / kPageHop);
 }
 
 void move_stalls_one_write_briefly(Simulation& sim) {
@@ -281,6 +304,7 @@ std::vector<Scenario> page_hop_scenarios() {
   return {
       {"lock-write-unlock-takes-four-round-trips", lock_write_unlock_takes_four_round_trips},
       {"unsaved-page-comes-in-three-hops", unsaved_page_comes_in_three_hops},
+      {"line-for-a-page-costs-no-hop", line_for_a_page_costs_no_hop},
       {"slab-edge-costs-no-wait", slab_edge_costs_no_wait},
       {"move-stalls-one-write-briefly", move_stalls_one_write_briefly},
       {"equal-writers-move-a-head-once", equal_writers_move_a_head_once},

@@ -84,6 +84,38 @@ void idle_writer_loses_nothing(Simulation& sim) {
   s.expect(s.load(reader, segment) == 1);
 }
 
+// The holder is slow, but not for long enough that anybody suspects the dead node.
+void dead_waiter_is_passed_over(Simulation& sim) {
+  Stage s(sim);
+  Process &holder = s.stranger(), &dead = s.stranger(), &next = s.stranger();
+  const SegmentInfo segment = s.share({&holder, &dead, &next});
+  s.store(holder, segment, 1);
+  sim.after(100ms, s.faults.stall_agent(machine_of(holder)));
+  dead.touch(segment, 0, pages::Access::Write).then([](const char*) {});
+  sim.run_for(20ms);
+  s.faults.crash(machine_of(dead));
+  s.store(next, segment, 2);
+  s.expect(!s.is_expelled(dead));
+  s.await([&] { return s.is_expelled(dead); });
+  s.expect(s.load(holder, segment) == 2);
+}
+
+void waiter_that_was_passed_over_is_served(Simulation& sim) {
+  Stage s(sim);
+  Process &holder = s.stranger(), &slow = s.stranger(), &next = s.stranger();
+  const SegmentInfo segment = s.share({&holder, &slow, &next});
+  s.store(holder, segment, 1);
+  sim.after(100ms, s.faults.stall_agent(machine_of(holder)));
+  std::optional<int> found;
+  slow.touch(segment, 0, pages::Access::Write).then([&](const char* bytes) { found = *bytes; });
+  sim.run_for(20ms);
+  const Action resume = s.faults.stall_agent(machine_of(slow));
+  s.store(next, segment, 2);
+  resume();
+  s.await([&] { return found.has_value(); });
+  s.expect(found == 2);
+}
+
 void released_work_is_never_lost(Simulation& sim) {
   Stage s(sim);
   Process &writer = s.stranger(), &reader = s.stranger();
@@ -139,6 +171,8 @@ std::vector<Scenario> page_scenarios() {
       {"access-waits-for-no-restarted-holder", access_waits_for_no_restarted_holder},
       {"cleared-page-is-not-handed-back", cleared_page_is_not_handed_back},
       {"idle-writer-loses-nothing", idle_writer_loses_nothing},
+      {"dead-waiter-is-passed-over", dead_waiter_is_passed_over},
+      {"waiter-that-was-passed-over-is-served", waiter_that_was_passed_over_is_served},
       {"released-work-is-never-lost", released_work_is_never_lost},
       {"free-overtakes-a-request", free_overtakes_a_request},
       {"lost-shard-never-reads-as-zeros", lost_shard_never_reads_as_zeros},

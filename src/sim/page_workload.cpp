@@ -1,20 +1,19 @@
 // Workers load and store words of one segment. Every load gives the latest store, or SIGBUS. SIGBUS needs a
 // cause: a node that was expelled while it was writing, and has not come back with its memory. In a strict
 // segment it must have tried to write that very page since its last release, or been bound to, unless the
-// page held no data. In a lazy one, it must have tried at some time, or taken the page's lock, unless the
-// page held no other node's data, or its node had written it before. Writers may use a segment of the
-// other kind too.
+// page held no data. In a lazy one it must have tried to write some page, but a process's stores are saved as
+// it leaves. Writers may use a segment of the other kind too.
 
 #include <cstring>
 #include <map>
-#include <ranges>
+#include <set>
 
 #include "base/probe.h"
 #include "model/lazy_segments.h"
 #include "pages/testing/test_executions.h"
 #include "sim/crash_rehearsal.h"
+#include "sim/restore_audit.h"
 #include "sim/workload.h"
-#include "sim/write_ahead.h"
 
 namespace keyspan::sim {
 namespace {
@@ -65,6 +64,7 @@ class PageWorkload final : public Workload {
     const sysv::Result attached = co_await process.call(attach(id_));
     if (attached.value < 0) co_return unexpected(process, "pages: shmat", attached);
     sim_.require(is_lazy(attached.segment.id) == lazy_, "pages: the segment is not of the kind asked for");
+    segment_ = attached.segment;
     const bool writes = seat < writing_seats_;
     if (writes && mixing_ != 0) {
       const sysv::Result other = co_await process.call(attach(other_id_));
@@ -96,6 +96,7 @@ class PageWorkload final : public Workload {
         co_await publish(process, attached.segment, operate(set_, op(0, 1, SEM_UNDO)));
       if (writes && random_.percent(iterating_)) co_await iterate(process, attached.segment, seat);
       if (writes && random_.percent(iterating_)) co_await count_under_lock(process, attached.segment);
+      if (writes && lazy_ && random_.percent(10)) co_await leave(process, attached.segment);
       if (writes && !lazy_ && random_.percent(computing_)) co_await release_beside(process);
     }
   }
@@ -120,36 +121,18 @@ class PageWorkload final : public Workload {
  private:
   // A process that may have pages out for writing.
   struct Writer {
-    WriteAheadBound bound;
-    PagesAtRisk at_risk;
     std::map<PageIndex, Instant> pages;  // written, or tried, since they were last safe; and when last
-    std::set<PageIndex> ever;
     std::optional<SegmentInfo> other;
     std::map<PageIndex, Instant> stored;  // when last
     Instant seen{};                       // another process may have seen its stores up to then
     Instant access_began{};               // a remote execution may miss any later store
     Instant last_write{};
     bool trying = false;
-    bool returned = false;  // its node has handed its pages back
+    bool has_tried = false;  // ever
+    bool returned = false;   // its node has handed its pages back
   };
 
-  // Who may have written a page last.
-  struct Authors {
-    NodeId last = kNoNode;
-    std::map<const Process*, NodeId> trying;  // or died trying
-  };
-
-  bool holds_data(PageIndex page) const {
-    const auto found = authors_.find(page);
-    return found != authors_.end() && found->second.last != kNoNode;
-  }
-
-  bool is_others_data(PageIndex page, NodeId node) const {
-    const auto found = authors_.find(page);
-    if (found == authors_.end()) return false;
-    const auto& [last, trying] = found->second;
-    return last != kNoNode && last != node && std::ranges::count(std::views::values(trying), node) == 0;
-  }
+  bool holds_data(PageIndex page) const { return with_data_.contains(page); }
 
   struct Counter {
     uint64_t begun = 0;    // additions
@@ -160,7 +143,6 @@ class PageWorkload final : public Workload {
   void begin_access(const Process& process, PageIndex page, Access access) {
     Writer& writer = writers_[&process];
     writer.access_began = sim_.now();
-    writer.bound.begin(page, access, sim_.now(), writer.at_risk);
     if (access == Access::Write) try_write(process, page);
   }
 
@@ -169,13 +151,12 @@ class PageWorkload final : public Workload {
     writer.last_write = sim_.now();
     writer.trying = true;
     writer.pages[page] = Instant::max();
-    writer.ever.insert(page);
-    authors_[page].trying.emplace(&process, process.programs().agent().id());
+    writer.has_tried = true;
+    if (!std::exchange(checks_line_, true)) sim_.after(random_.spread(100us, 20ms), [this] { check_line(); });
   }
 
   void end_access(const Process& process, PageIndex page, Access access, bool worked) {
     Writer& writer = writers_.at(&process);
-    writer.bound.end(sim_.now());
     for (auto& [other, author] : writers_) {
       const auto stored = author.stored.find(page);
       if (worked && other != &process && stored != author.stored.end() &&
@@ -188,10 +169,7 @@ class PageWorkload final : public Workload {
     writer.pages[page] = sim_.now();
     if (!worked) return;
     writer.stored[page] = sim_.now();
-    Authors& authors = authors_.at(page);
-    authors.trying.erase(&process);
-    const NodeId node = process.programs().agent().id();
-    authors.last = node;
+    with_data_.insert(page);
   }
 
   // A remote execution takes effect at some moment between its start and its end, and only once.
@@ -202,8 +180,17 @@ class PageWorkload final : public Workload {
     const Access access = adds ? Access::Write : Access::Read;
     if (adds) ++counter.begun;
     begin_access(process, page, access);
-    pages::RemoteExecution execution = pages::fetch_and_add(kCounterOffset, adds ? 1 : 0);
-    const Process::Outcome outcome = co_await process.execute(segment, page, std::move(execution));
+    const bool guesses = adds && least % 4 == 1;  // with a script, which fails if another adds first
+    Process::Outcome outcome;
+    if (guesses) {
+      pages::RemoteExecution script = pages::add_if_it_is(kCounterOffset, least);
+      outcome = co_await process.execute(segment, page, std::move(script));
+      if (outcome) outcome->general[0] = least;
+    }
+    if (!guesses || (outcome && outcome->rip == 0)) {
+      pages::RemoteExecution execution = pages::fetch_and_add(kCounterOffset, adds ? 1 : 0);
+      outcome = co_await process.execute(segment, page, std::move(execution));
+    }
     end_access(process, page, access, outcome.has_value());
     if (!outcome) co_return check_loss(process, page, began);
     const uint64_t found = outcome->general[0];
@@ -212,6 +199,8 @@ class PageWorkload final : public Workload {
                  "pages: {} found {} in the counter of page {}, which was at least {} and at most {}",
                  process.name(), found, page, least, counter.begun);
     counter.reached = std::max(counter.reached, left);
+    if (adds) restores_.on_count(process, page, kCounterOffset, left, began);
+    if (adds && random_.percent(40)) check_restore(process.programs(), segment);
   }
 
   Task touch(Process& process, SegmentInfo segment, PageIndex page, Access access) {
@@ -234,13 +223,17 @@ class PageWorkload final : public Workload {
     const size_t i = random_.below(words.size());
     words[i] = random_.percent(10) ? 0 : ++stores_;
     std::memcpy(bytes + kOffsets[i], &words[i], sizeof(words[i]));
+    last_storers_[page] = &process;
+    restores_.on_store(process, page, kOffsets[i], words[i], sim_.now());
     sim_.trace(Verbosity::Calls, "{} stores {} in page {}", process.name(), words[i], page);
   }
 
-  // A loop whose code proves, at each fault, which pages it has yet to write. A signal may end it early.
+  // A loop whose code proves, at each fault, which pages it has yet to write. A signal may end it early, and
+  // the pages that it never reached are safe once its handler starts, or it releases.
   Task write_rows(Process& process, SegmentInfo segment) {
     const uint64_t width = random_.between(1, random_.percent(5) ? 40 : 5);
     const uint64_t stride = width + random_.between(1, 20);
+    const std::map<PageIndex, Instant> tried = writers_[&process].pages;
     std::vector<pages::PageRange> rows;
     PageIndex first = random_.below(page_count_);
     for (int left = random_.between(1, 3); left > 0 && first < page_count_; --left, first += stride) {
@@ -254,6 +247,15 @@ class PageWorkload final : public Workload {
       if (--rows.front().count == 0) rows.erase(rows.begin());
     } while (!rows.empty() && !random_.percent(signals));
     process.set_bound_writes({});
+    if (!rows.empty() && !lazy_ && random_.percent(50)) {
+      co_await process.enter_handler();
+      for (const pages::PageRange row : rows) {
+        for (PageIndex page = row.first; page < row.end(); ++page) {
+          if (!tried.contains(page)) writers_[&process].pages.erase(page);
+        }
+      }
+      check_risk(process.programs(), segment);
+    }
     if (!rows.empty()) co_await publish(process, segment, operate(set_, op(0, 1, SEM_UNDO)));
     check_risk(process.programs(), segment);
   }
@@ -313,6 +315,29 @@ class PageWorkload final : public Workload {
     }
   }
 
+  void check_restore(const Programs& programs, const SegmentInfo& segment) const {
+    if (!lazy_ && !has_lost_shards()) restores_.check(cluster_, programs, segment);
+  }
+
+  // Rehearses the crash of a node that waits to write.
+  void check_line() {
+    checks_line_ = false;
+    if (lazy_ || !segment_ || has_lost_shards()) return;
+    const Process* waiter = nullptr;
+    for (const auto& [process, writer] : writers_) {
+      if (writer.trying && process->alive() &&
+          (waiter == nullptr || std::pair(writer.last_write, process->serial()) >
+                                    std::pair(writers_.at(waiter).last_write, waiter->serial())))
+        waiter = process;
+    }
+    if (waiter == nullptr) return;
+    const Programs& programs = waiter->programs();
+    const std::optional<PageIndex> page = rehearse_crash_in_line(
+        cluster_, {programs.incarnation(), programs.agent().id()}, *segment_, random_.percent(70) ? 0s : 1s);
+    sim_.require(!page, "pages: a crash of node{} would lose page {}, for which it only waits",
+                 programs.agent().machine(), page.value_or(0));
+  }
+
   bool has_lost_shards() const { return cluster_.audit().pages_lost() || cluster_.audit().objects_lost(); }
 
   void check_loss(const Process& process, PageIndex page, Instant began) const {
@@ -324,15 +349,7 @@ class PageWorkload final : public Workload {
       const Incarnation incarnation = other->programs().incarnation();
       if (writer.returned || cluster_.map().standing({incarnation, node}) != Standing::Expelled) continue;
       was_touched |= writer.pages.contains(page);
-      if (!lazy_) {
-        has_cause |= writer.pages.contains(page) || !holds_data(page);
-        continue;
-      }
-      const bool guessed = writer.at_risk.contains(page) || writer.bound.is_habitual(page);
-      const bool in_turn = std::ranges::any_of(writers_, [&](const auto& entry) {
-        return entry.first->programs().incarnation() == incarnation && entry.second.ever.contains(page);
-      });
-      has_cause |= writer.pages.contains(page) || (guessed && (in_turn || !is_others_data(page, node)));
+      has_cause |= lazy_ ? writer.has_tried : writer.pages.contains(page) || !holds_data(page);
     }
     sim_.require(has_cause, "pages: {} got SIGBUS on page {}, which no expelled node had a reason to take",
                  process.name(), page);
@@ -340,13 +357,12 @@ class PageWorkload final : public Workload {
     if (!was_touched) KS_PROBE("sim: a page was lost that its writer had not asked for");
   }
 
-  // A releasing call. What the process wrote before it is then safe, or in a strict segment, what anybody on
-  // its node can know that its neighbours wrote.
+  // A releasing call. In a strict segment, what the process wrote before it is then safe, and so is what
+  // anybody on its node can know that its neighbours wrote.
   Task publish(Process& process, SegmentInfo segment, sysv::Request request) {
     Writer& writer = writers_[&process];
     if (writer.other && random_.percent(mixing_))
       co_await process.touch(*writer.other, random_.below(kOtherPages), Access::Write);
-    writer.bound.release();
     std::map<const Process*, Instant> knowable;  // stores up to then
     for (const auto& [other, neighbour] : writers_) {
       if (!lazy_ && &other->programs() == &process.programs())
@@ -354,12 +370,28 @@ class PageWorkload final : public Workload {
     }
     const sysv::Result result = co_await process.call(std::move(request));
     if (result.value != 0) co_return unexpected(process, "pages: a releasing semop", result);
-    writer.at_risk.clear();
     writer.pages.clear();
-    for (const auto& known : knowable)
+    for (const auto& known : knowable) {
       std::erase_if(writers_.at(known.first).pages,
                     [&](const auto& entry) { return entry.second <= known.second; });
+      restores_.on_announced(*known.first, known.second);
+    }
     check_risk(process.programs(), segment);
+    check_restore(process.programs(), segment);
+  }
+
+  // As in a detach. The shards then have each page to which this process was the last to store.
+  Task leave(Process& process, SegmentInfo segment) {
+    co_await process.save_for_leaving();
+    if (has_lost_shards()) co_return;
+    for (const auto& [page, storer] : last_storers_) {
+      const std::optional<std::string> saved =
+          storer == &process ? saved_copy(cluster_, segment, page) : std::nullopt;
+      for (size_t i = 0; saved && i < kOffsets.size(); ++i)
+        sim_.require(std::memcmp(&(*saved)[kOffsets[i]], &truth_.at(page)[i], sizeof(uint64_t)) == 0,
+                     "pages: {} has left page {} unsaved", process.name(), page);
+    }
+    std::erase_if(last_storers_, [&](const auto& entry) { return entry.second == &process; });
   }
 
   // The steps of a stencil whose slabs share their end pages, each with an update under a lock. Nothing keeps
@@ -409,7 +441,6 @@ class PageWorkload final : public Workload {
         continue;
       writer.returned = programs.ended();
       if (writer.returned) last_return_ = sim_.now();
-      writer.at_risk.clear();
       writer.pages.clear();
     }
   }
@@ -440,11 +471,15 @@ class PageWorkload final : public Workload {
   int32_t other_id_ = 0;
   int32_t id_ = 0;
   int32_t set_ = 0;
+  std::optional<SegmentInfo> segment_;
+  bool checks_line_ = false;  // soon
   uint64_t stores_ = 0;
   std::map<PageIndex, std::array<uint64_t, kOffsets.size()>> truth_;
   std::map<PageIndex, Counter> counters_;
-  std::map<PageIndex, Authors> authors_;
+  std::set<PageIndex> with_data_;
+  std::map<PageIndex, const Process*> last_storers_;
   std::map<const Process*, Writer> writers_;
+  RestoreAudit restores_;
   Instant last_return_{};  // an access that began before a hand-back may still fail
 };
 

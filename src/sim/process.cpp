@@ -9,6 +9,15 @@
 #include "sim/calls.h"
 
 namespace keyspan::sim {
+namespace {
+
+// The others go straight to the Caller.
+bool is_held(const sysv::Request& request) {
+  return std::holds_alternative<sysv::Operate>(request) || std::holds_alternative<sysv::Send>(request) ||
+         std::holds_alternative<sysv::Receive>(request);
+}
+
+}  // namespace
 
 Process::Process(Simulation& sim, Programs& programs, int32_t pid, uint32_t serial)
     : sim_(sim),
@@ -43,6 +52,35 @@ Pending<std::monostate> Process::sleep(Duration span) {
   return Pending<std::monostate>([this, span](const auto& done) { step(span, [done] { done({}); }); });
 }
 
+Pending<std::monostate> Process::save_for_leaving() {
+  return Pending<std::monostate>([this](const auto& done) {
+    doing_ = "a detach";
+    make_system_call();
+    sim_.trace(Verbosity::Calls, "{} saves its pages", name());
+    programs_.tell_agent([this, done] {
+      if (!alive()) return;
+      pages::Cache& cache = programs_.agent().node().cache();
+      cache.disown(pid());
+      cache.release(subject_.credentials.space, [this, done] { step(0ns, [done] { done({}); }); });
+    });
+  });
+}
+
+Pending<std::monostate> Process::enter_handler() {
+  return Pending<std::monostate>([this](const auto& done) {
+    doing_ = "a latch";
+    held_up_since_ = sim_.now();
+    sim_.trace(Verbosity::Calls, "{} waits at a latch", name());
+    programs_.tell_agent([this, done] {
+      if (!alive()) return;
+      programs_.agent().node().cache().interrupt(pid(), serial(), [this, done] {
+        held_up_since_ = kEndOfTime;
+        step(0ns, [done] { done({}); });
+      });
+    });
+  });
+}
+
 Pending<sysv::Result> Process::call(sysv::Request request, Interruption interruption) {
   return Pending<sysv::Result>([this, request = std::move(request), interruption](auto done) {
     KS_CHECK(!on_return_);
@@ -51,37 +89,24 @@ Pending<sysv::Result> Process::call(sysv::Request request, Interruption interrup
     doing_ = sim_.traces(Verbosity::Events) ? describe(request) : "a call";
     if (!may_sleep(request)) held_up_since_ = sim_.now();
     sim_.trace(Verbosity::Calls, "{} calls {}", name(), doing_);
-    programs_.tell_agent([this, request, interruption] { begin_call(request, interruption); });
+    if (is_held(request))
+      return thread_.make_call(request, interruption,
+                               [this](const sysv::Result& result) { end_call(result); });
+    programs_.tell_agent([this, request] { begin_call(request); });
   });
 }
 
-void Process::begin_call(sysv::Request request, Interruption interruption) {
+void Process::begin_call(sysv::Request request) {
   programs_.notice_deaths();
   if (!alive()) return;
   const auto* attach = std::get_if<sysv::Attach>(&request);
   attaching_ = attach != nullptr ? std::optional(*attach) : std::nullopt;
-  interrupted_ = false;
-  const Time alarm = interruption.error == EINTR ? Time() : kNever;  // as from timer_create
-  if (auto* operate = std::get_if<sysv::Operate>(&request);
-      operate != nullptr && interruption.error == EAGAIN)
-    operate->timeout = std::exchange(interruption, {}).after;
-  call_ = programs_.caller().call(subject_, std::move(request), *this, alarm);
-  if (interruption.error == 0) return;
-  step(interruption.after, [this, call = call_, error = interruption.error] {
-    programs_.tell_agent([this, call, error] {
-      if (call != call_) return;
-      interrupted_ = true;
-      programs_.caller().interrupt(call, error);
-    });
-  });
+  call_ = programs_.caller().call(subject_, std::move(request), *this);
 }
 
 void Process::on_result(sysv::CallId call, sysv::Result result) {
   sim_.require(call == std::exchange(call_, 0), "{} got a result for a call that it has not open", name());
-  sim_.require(result.value != -EINTR || interrupted_ || !alive(), "{} got an EINTR with no signal", name());
-  sim_.trace(Verbosity::Calls, "{} gets {} from {}", name(), result.value, doing_);
-  sim_.absorb(result.value);
-  held_up_since_ = kEndOfTime;
+  sim_.require(result.value != -EINTR || !alive(), "{} got an EINTR with no signal", name());
   if (attaching_ && result.value >= 0) {
     programs_.map(result.segment);
     attachments_.emplace_back(attaching_->id, result.segment);
@@ -90,9 +115,23 @@ void Process::on_result(sysv::CallId call, sysv::Result result) {
           [this, call, id = attaching_->id] { programs_.caller().confirm_attach(id, call); });
     if (!alive()) on_death_noticed();
   }
-  step(0ns, [this, result = std::move(result)] {
-    doing_.clear();
-    std::exchange(on_return_, nullptr)(result);
+  step(0ns, [this, result = std::move(result)] { end_call(result); });
+}
+
+void Process::end_call(const sysv::Result& result) {
+  sim_.trace(Verbosity::Calls, "{} gets {} from {}", name(), result.value, doing_);
+  sim_.absorb(result.value);
+  doing_.clear();
+  held_up_since_ = kEndOfTime;
+  std::exchange(on_return_, nullptr)(result);
+}
+
+// A fetch can outlast its call, and a thread has one fault at a time.
+void Process::fetch_inbox(const SegmentInfo& segment, std::function<void(bool)> done) {
+  inbox_fetches_.push_back(std::move(done));
+  if (inbox_fetches_.size() > 1) return;
+  try_access({segment.id, 0, pages::Access::Write, serial()}, [this](const char* bytes) {
+    for (const auto& each : std::exchange(inbox_fetches_, {})) each(bytes != nullptr);
   });
 }
 
@@ -104,7 +143,7 @@ Pending<char*> Process::touch(const SegmentInfo& segment, pages::PageIndex page,
 
 Pending<Process::Outcome> Process::execute(const SegmentInfo& segment, pages::PageIndex page,
                                            pages::RemoteExecution execution) {
-  const pages::Access access = x86::stores(execution.program) ? pages::Access::Write : pages::Access::Read;
+  const pages::Access access = execution.stores() ? pages::Access::Write : pages::Access::Read;
   execution_ = std::move(execution);
   return Pending<Outcome>(
       [this, fault = pages::Fault{segment.id, page, access, serial(), 0, true}](const auto& done) {
@@ -121,6 +160,7 @@ void Process::begin_remote_exec(pages::Fault fault) {
   programs_.tell_agent([this, fault]() mutable {
     if (!alive()) return;
     pages::Cache& cache = programs_.agent().node().cache();
+    if (!execution_.script.empty()) execution_.variables_read = programs_.agent().now();
     fault.may_exec_remotely = !sim_.random().percent(3);
     fault.may_exec_remotely ? cache.exec_remotely(fault, execution_) : cache.fault(fault);
   });
@@ -169,10 +209,12 @@ void Process::kill() {
   died_at_ = sim_.now();
   make_system_call();
   for (const auto& [id, segment] : attachments_) programs_.agent().ram().unmap(serial(), segment.id);
+  thread_.wake();
   programs_.on_death(*this);
 }
 
 void Process::on_death_noticed() {
+  thread_.dismiss();
   if (call_ != 0) programs_.caller().withdraw(call_);
   if (!std::exchange(is_exiting_, true))
     programs_.caller().end_undo_list(subject_.undo, pid(), [this] { is_seen_to_end_ = true; });

@@ -6,17 +6,11 @@
 #include "pages/memory.h"
 #include "sim/simulation.h"
 #include "sim/task.h"
-#include "sysv/client/caller.h"
+#include "sim/thread.h"
 
 namespace keyspan::sim {
 
 class Programs;
-
-// Ends a blocked call after a while, as a time-out (EAGAIN) or a signal (EINTR) does.
-struct Interruption {
-  Duration after = Duration::max();
-  int error = 0;
-};
 
 // A program with one thread. It outlives its death, so that checkers can ask when that was.
 class Process final : sysv::Waiter {
@@ -46,6 +40,12 @@ class Process final : sysv::Waiter {
   void set_bound_writes(std::vector<pages::PageRange> ranges) { bound_writes_ = std::move(ranges); }
   const std::vector<pages::PageRange>& bound_writes() const { return bound_writes_; }
 
+  // A signal comes. Ends as its handler starts, once the thread has passed its latch.
+  Pending<std::monostate> enter_handler();
+
+  // What a detach or an exit waits for.
+  Pending<std::monostate> save_for_leaving();
+
   // Any system call, by which it may tell others of all that it has written. Its calls and its end count too.
   void make_system_call() {
     ++system_calls_;
@@ -59,6 +59,13 @@ class Process final : sysv::Waiter {
 
   void kill();
 
+  // It reaches only a process that is in a semop, msgsnd or msgrcv, unless it is fatal.
+  void signal(Signal signal) { thread_.signal(signal); }
+  Thread& thread() { return thread_; }
+
+  // Its later receives have their buffer in the first page of this segment, which it has attached.
+  void set_inbox(const SegmentInfo& segment) { thread_.set_inbox(segment); }
+
   bool alive() const { return died_at_ == kEndOfTime; }
 
   // Whether others can see that it has died. The kernel holds it until its call and its undo are settled.
@@ -66,7 +73,7 @@ class Process final : sysv::Waiter {
 
   bool exited() const { return exited_; }  // by reaching its end
   Instant died_at() const { return died_at_; }
-  Instant last_claim() const { return last_claim_; }  // when its node last confirmed that it waits
+  Instant last_claim() const { return thread_.last_look(); }  // when its node last confirmed that it waits
   void reserve_processor() { has_processor_ = true; }
   bool can_act() const;
   int32_t pid() const { return subject_.pid; }
@@ -80,7 +87,10 @@ class Process final : sysv::Waiter {
   // Since when it has been in a fault, or in a call that never sleeps; kEndOfTime if it is not.
   Instant held_up_since() const { return held_up_since_; }
 
-  // The rest is for Programs.
+  // The rest is for Programs and Thread.
+  const sysv::Subject& subject() const { return subject_; }
+  void step(Duration delay, Action action);
+  void fetch_inbox(const SegmentInfo& segment, std::function<void(bool has_page)> done);
   void end_fault(bool lost);
   void begin_remote_exec(pages::Fault fault);
   void end_remote_exec(const Outcome& outcome);
@@ -89,16 +99,12 @@ class Process final : sysv::Waiter {
 
  private:
   Task run_and_exit();
-  void step(Duration delay, Action action);
-  void begin_call(sysv::Request request, Interruption interruption);
+  void begin_call(sysv::Request request);
+  void end_call(const sysv::Result& result);
   void try_access(pages::Fault fault, Pending<char*>::Done done);
 
   void on_result(sysv::CallId call, sysv::Result result) override;
-  bool is_running(sysv::CallId /*call*/) override { return alive(); }
-  bool can_claim(sysv::CallId /*call*/) override {
-    if (alive()) last_claim_ = sim_.now();
-    return alive();
-  }
+  bool can_claim(sysv::CallId /*call*/) override { return alive(); }
 
   Simulation& sim_;
   Programs& programs_;
@@ -114,14 +120,14 @@ class Process final : sysv::Waiter {
   uint64_t system_calls_ = 0;
   Instant last_system_call_{};
 
-  sysv::CallId call_ = 0;
-  Instant last_claim_ = Instant::min();
-  bool interrupted_ = false;
+  Thread thread_{sim_, programs_, *this};
+  sysv::CallId call_ = 0;  // one that its Thread does not make
   std::optional<sysv::Attach> attaching_;
   Pending<sysv::Result>::Done on_return_;
 
   std::vector<std::pair<int32_t, SegmentInfo>> attachments_;
   std::function<void(bool lost)> on_fault_end_;
+  std::vector<std::function<void(bool)>> inbox_fetches_;
   std::vector<pages::PageRange> bound_writes_;
   pages::RemoteExecution execution_;
   Outcome exec_result_;

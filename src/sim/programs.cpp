@@ -9,10 +9,14 @@ Programs::Programs(Simulation& sim, Agent& agent, const DriftingClock& clock, In
                    PidRange pids)
     : sim_(sim),
       agent_(agent),
+      clock_(clock),
       incarnation_(incarnation),
       pids_(pids),
       warden_(sim, clock, agent.node().map().settings.lease,
-              {.on_freeze = [this](bool frozen) { on_freeze(frozen); }, .on_fence = [this] { end(); }}) {
+              {.on_freeze = [this](bool frozen) { on_freeze(frozen); }, .on_fence = [this] { end(); }}),
+      held_calls_(clock, caller()) {
+  held_calls_.set_fetches_buffers();
+  held_calls_.set_freeze_probe([this] { return unheard_freezes_ > 0; });
   caller().set_recounter([this](sysv::KeySpaceId, std::function<void()> done) {
     tell_agent([this, done = std::move(done)] {
       notice_deaths();
@@ -21,9 +25,9 @@ Programs::Programs(Simulation& sim, Agent& agent, const DriftingClock& clock, In
   });
 }
 
-Process& Programs::spawn() {
+Process& Programs::spawn(int32_t guests_pid) {
   const auto serial = static_cast<uint32_t>(processes_.size() + 1);
-  const auto pid = static_cast<int32_t>(pids_.first + serial % pids_.count);
+  const auto pid = guests_pid != 0 ? guests_pid : static_cast<int32_t>(pids_.first + serial % pids_.count);
   return *processes_.emplace_back(std::make_unique<Process>(sim_, *this, pid, serial));
 }
 
@@ -60,7 +64,16 @@ void Programs::on_freeze(bool frozen) {
   sim_.note("node{} is {}", agent_.machine(), frozen ? "frozen" : "thawed");
   sim_.require(frozen || !condemned_, "fence: node{} was thawed after its expulsion", agent_.machine());
   if (!frozen) KS_PROBE("sim: frozen programs ran again");
-  tell_agent([this, frozen] { caller().set_frozen(frozen); });
+  ++unheard_freezes_;
+  tell_agent([this, frozen] {
+    --unheard_freezes_;
+    held_calls_.set_frozen(frozen);
+    caller().set_frozen(frozen);
+    review_calls();
+  });
+  for (const auto& process : processes_) {
+    if (frozen) process->thread().wake();
+  }
   wake();
 }
 
@@ -70,6 +83,10 @@ void Programs::wake() {
 }
 
 sysv::Caller& Programs::caller() { return *agent_.node().caller(); }
+
+void Programs::review_calls() {
+  tell_agent([this] { held_calls_.review_woken(); });
+}
 
 void Programs::tell_agent(Action action) {
   agent_.post([this, action = std::move(action)] {

@@ -17,7 +17,7 @@ class Programs final : public Ram::Threads, sysv::Waiter {
  public:
   Programs(Simulation& sim, Agent& agent, const DriftingClock& clock, Incarnation incarnation, PidRange pids);
 
-  Process& spawn();
+  Process& spawn(int32_t guests_pid = 0);
 
   // Kills every process and ends the incarnation.
   void end();
@@ -38,6 +38,9 @@ class Programs final : public Ram::Threads, sysv::Waiter {
 
   // The rest is for Process and Agent.
   sysv::Caller& caller();
+  sysv::HeldCalls& held_calls() { return held_calls_; }
+  const Clock& clock() const { return clock_; }
+  void review_calls();
   void tell_agent(Action action);
   void when_running(Action action) { parked_.push_back(std::move(action)); }
   void on_death(Process& process);
@@ -69,10 +72,13 @@ class Programs final : public Ram::Threads, sysv::Waiter {
 
   Simulation& sim_;
   Agent& agent_;
+  const Clock& clock_;
   const Incarnation incarnation_;
   const PidRange pids_;
   Warden warden_;
   std::vector<std::unique_ptr<Process>> processes_;  // by serial, from 1
+  sysv::HeldCalls held_calls_;                       // ends first, so that the processes' calls tell nobody
+  int unheard_freezes_ = 0;                          // and thaws
   std::vector<Process*> unnoticed_deaths_;
   std::vector<Action> parked_;
   std::map<pages::SegmentId, int> mappings_;

@@ -9,7 +9,7 @@ constexpr int kStormKeys = 2300;
 constexpr int kOpensPerProcess = 20;
 constexpr int kSharedOpens = 10;
 constexpr int kCallsPerNode = 667;  // a second
-constexpr Duration kPatience = 60s;
+constexpr Duration kScalePatience = 60s;
 constexpr Duration kColdStormPatience = 180s;  // each key may wait seconds for new paths
 
 struct Storm {
@@ -39,7 +39,8 @@ void run_everywhere(Cluster& cluster, const std::function<Task(Process&)>& progr
       processes.back()->run(program);
     }
   }
-  const Duration patience = cluster.blueprint().weather.cold_start > 0ns ? kColdStormPatience : kPatience;
+  const Duration patience =
+      cluster.blueprint().weather.cold_start > 0ns ? kColdStormPatience : kScalePatience;
   for (const Instant end = cluster.sim().now() + patience;
        !std::ranges::all_of(processes, &Process::exited);) {
     cluster.sim().require(cluster.sim().now() < end, "storm: some calls were never answered");
@@ -117,7 +118,7 @@ class SpreadLoad {
 void await_expulsion(Cluster& cluster, NodeId victim) {
   cluster.sim().require(
       cluster.sim().run_until([&] { return cluster.map().find(victim)->incarnation == kNoIncarnation; },
-                              kPatience),
+                              kScalePatience),
       "recovery: the crashed node was never expelled");
 }
 
@@ -135,7 +136,7 @@ void run_council_at_scale(Simulation& sim, const Fleet& fleet) {
   Meter meter(cluster);
   const auto settle = [&](const char* phase) {
     sim.run_for(cluster.map().settings.lease);
-    cluster.await_health(cluster.living(), kPatience);
+    cluster.await_health(cluster.living(), kScalePatience);
     meter.end_phase(phase);
   };
   start_up(cluster, fleet, meter);
@@ -173,7 +174,7 @@ void run_spread_load(Simulation& sim, const Fleet& fleet) {
   run("its lease ends", cluster.map().settings.lease);
   load.stop();
   await_expulsion(cluster, victim);
-  cluster.await_health(cluster.living(), kPatience);
+  cluster.await_health(cluster.living(), kScalePatience);
 }
 
 void run_at_scale(Simulation& sim, const Fleet& fleet) {
@@ -204,7 +205,7 @@ void run_at_scale(Simulation& sim, const Fleet& fleet) {
   crew.tempo().longest_pause = 1s;
   Faults faults(cluster);
   const NodeId victim = crash_a_head(cluster, faults);
-  cluster.await_health(cluster.living(), kPatience);
+  cluster.await_health(cluster.living(), kScalePatience);
   meter.end_phase("crash: repair");
   await_expulsion(cluster, victim);
   meter.end_phase("crash: expulsion");

@@ -21,7 +21,7 @@ constexpr int kFirstAccount = kFirstLock + kLocks;
 constexpr int kFirstBadge = kFirstAccount + kAccounts;  // each seat's worker holds one for life
 constexpr int kHeld = kFirstBadge + kMostSeats;         // counts the locks held, from kHeldBase
 constexpr int kTransfers = kHeld + 1;
-constexpr int kCount = kTransfers + 1;
+constexpr int kSetSize = kTransfers + 1;
 constexpr int kHeldBase = 100;  // so that an adjustment applied twice is not hidden by the clamp at zero
 
 constexpr Duration kUndoPatience = 30s;
@@ -37,10 +37,10 @@ class SemaphoreWorkload final : public Workload {
       : Workload(cluster, tempo, cluster.sim().random().between(2, kMostSeats)) {}
 
   Task set_up(Process& process) override {
-    const sysv::Result made = co_await process.call(get(sysv::Kind::Set, IPC_PRIVATE, kCount, kCreate));
+    const sysv::Result made = co_await process.call(get(sysv::Kind::Set, IPC_PRIVATE, kSetSize, kCreate));
     id_ = static_cast<int32_t>(made.value);
     Ops ops;
-    for (int number = 0; number < kCount; ++number) ops.push_back(op(number, opening_value(number)));
+    for (int number = 0; number < kSetSize; ++number) ops.push_back(op(number, opening_value(number)));
     const sysv::Result filled = co_await process.call(operate(id_, ops));
     if (filled.value != 0) unexpected(process, "semaphores: the first semop", filled);
   }
@@ -161,8 +161,8 @@ class SemaphoreWorkload final : public Workload {
     const auto check = [&](bool kept, const char* what) {
       sim_.require(kept, "semaphores: {}: {}", what, fmt::join(values, " "));
     };
-    check(values.size() == kCount, "the set has the wrong size");
-    for (int number = 0; number < kCount; ++number) {
+    check(values.size() == kSetSize, "the set has the wrong size");
+    for (int number = 0; number < kSetSize; ++number) {
       check(opening_value(number) != 1 || values[number] <= 1, "a lock was given back twice");
     }
     check(sum(kFirstLock, kLocks) + values[kHeld] == kLocks + kHeldBase,

@@ -23,7 +23,7 @@ Blueprint with_many_shards(bool strict_saves = true) {
 
 using Laps = std::array<uint16_t, kWorkers>;
 
-struct Course {
+struct SpaceCourse {
   SegmentInfo segment;
   std::vector<int32_t> sets;
   Laps laps{};  // that each has finished
@@ -32,7 +32,7 @@ struct Course {
 
 // Adds one to its own counter in each page and set, in order. So at any instant its counters fall by at most
 // one along the course.
-Task run_laps(Process& self, Simulation& sim, Course& course, int worker) {
+Task run_laps(Process& self, Simulation& sim, SpaceCourse& course, int worker) {
   while (!course.is_over) {
     for (int station = 0; station < kStations; ++station) {
       char* page =
@@ -82,7 +82,7 @@ std::vector<snapshot::Record> take_snapshot(Stage& s, SnapshotId id, const Actio
   return records;
 }
 
-void check_snapshot(Stage& s, const Laps& before, const Course& after,
+void check_snapshot(Stage& s, const Laps& before, const SpaceCourse& after,
                     const std::vector<snapshot::Record>& records) {
   for (int worker = 0; worker < kWorkers; ++worker) {
     std::array<uint16_t, size_t{2} * kStations> counters{};
@@ -104,7 +104,7 @@ void check_snapshot(Stage& s, const Laps& before, const Course& after,
 void snapshot_is_one_instant(Simulation& sim) {
   Stage s(sim, with_many_shards(sim.random().one_of({true, false})));
   Process& maker = s.spawn(kTaker);
-  Course course;
+  SpaceCourse course;
   const auto make = [&](sysv::Kind kind, uint64_t size) {
     return static_cast<int32_t>(s.call(maker, get(kind, IPC_PRIVATE, size, kCreate)).value);
   };

@@ -7,30 +7,31 @@ namespace keyspan::sim {
 namespace {
 
 constexpr int32_t kKey = 7;
-constexpr Duration kHop = 1200us;
+constexpr Duration kSuspectHop = 1200us;
 
 // The calls of the two streams come whether or not earlier ones have ended.
 void expect_to_pass_streams(Simulation& sim, int command, const sysv::Request& stream) {
   Stage s(sim, {.machines = 10,
                 .settings = {.object_shards = 1, .page_shards = 1},
-                .weather = {.delay = kHop, .jitter = kHop / 4}});
+                .weather = {.delay = kSuspectHop, .jitter = kSuspectHop / 4}});
   Process &owner = s.stranger(), &holder = s.stranger(), &sleeper = s.stranger();
   const auto set = static_cast<int32_t>(s.call(owner, get(sysv::Kind::Set, kKey, 2, kCreate)).value);
   s.call(holder, operate(set, op(0, 1, SEM_UNDO)));
   s.begin_to_sleep(sleeper, operate(set, op(0, 0)));
-  sim.every(kHop / 2, [&] {
+  sim.every(kSuspectHop / 2, [&] {
     for (const sysv::Request& request : {get_value(set, 1), stream})
       s.begin(s.spawn(sim.random().pick(s.cluster.everyone())), request);
   });
-  sim.run_for(50 * kHop);
+  sim.run_for(50 * kSuspectHop);
   const Instant began = sim.now();
   const std::array<uint16_t, 2> values{};
   const Stage::Answer answer = s.begin(owner, sysv::Control{.kind = sysv::Kind::Set,
                                                             .id = set,
                                                             .command = command,
                                                             .input = copy_bytes(&values, sizeof(values))});
-  sim.require(sim.run_until([&] { return answer->has_value(); }, 4000 * kHop), "the control is starved");
-  sim.note("the control took {:.1f} hops", seconds(sim.now() - began) / seconds(kHop));
+  sim.require(sim.run_until([&] { return answer->has_value(); }, 4000 * kSuspectHop),
+              "the control is starved");
+  sim.note("the control took {:.1f} hops", seconds(sim.now() - began) / seconds(kSuspectHop));
   s.expect(s.finish(answer).value == 0);
 }
 

@@ -1,12 +1,9 @@
 // What a crash costs a thread that sweeps through memory.
 
-#include <fmt/ranges.h>
-
 #include <set>
 
 #include "sim/runs.h"
 #include "sim/stage.h"
-#include "sim/write_ahead.h"
 
 namespace keyspan::sim {
 namespace {
@@ -29,21 +26,17 @@ class Sweeper {
 
   void access(PageIndex page, Access access) {
     if (page >= kPages) return;
-    bound_.begin(page, access, s_.sim.now(), at_risk_);
     s_.expect(touch(writer_, page, access));
     if (access == Access::Write) {
       written_.insert(page);
       with_data_.insert(page);
     }
-    if (access == Access::Write && neighbours_.erase(page) > 0) in_turn_.insert(page);
-    bound_.end(s_.sim.now());
   }
 
   void let_a_neighbour_write(PageIndex first, PageIndex count) {
     s_.sim.note("a neighbour writes {} pages from {}", count, first);
     for (PageIndex page = first; page < std::min(first + count, kPages); ++page) {
       s_.expect(touch(reader_, page, Access::Write));
-      neighbours_.insert(page);
       with_data_.insert(page);
       written_.erase(page);
     }
@@ -52,9 +45,7 @@ class Sweeper {
   void release() {
     s_.sim.note("a release");
     s_.call(writer_, operate(set_, op(0, 1)));
-    bound_.release();
     written_.clear();
-    at_risk_.clear();
   }
 
   void rest() {
@@ -62,26 +53,16 @@ class Sweeper {
     writer_.make_system_call();  // to sleep
     s_.sim.run_for(200ms);
     written_.clear();
-    at_risk_.clear();
   }
 
   void crash_and_check() {
     s_.sim.run_for(s_.sim.random().spread(10us, 20ms));
     s_.faults.crash(machine_of(writer_));
-    std::vector<PageIndex> too_many;
     for (PageIndex page = 0; page < kPages; ++page) {
-      if (touch(reader_, page, Access::Read)) continue;
-      if (s_.cluster.map().settings.pages.strict_saves) {
-        s_.sim.require(written_.contains(page) || !with_data_.contains(page),
-                       "pages: page {} is lost, though it held data and was not being written", page);
-        continue;
-      }
-      s_.sim.require(!neighbours_.contains(page) || in_turn_.contains(page),
-                     "pages: a guess cost another node page {}", page);
-      if (!at_risk_.contains(page) && !bound_.is_habitual(page)) too_many.push_back(page);
+      s_.sim.require(
+          touch(reader_, page, Access::Read) || written_.contains(page) || !with_data_.contains(page),
+          "pages: page {} is lost, though it held data and was not being written", page);
     }
-    s_.sim.require(too_many.empty(), "pages: {} are lost, though neither written nor just ahead of a sweep",
-                   fmt::join(too_many, ","));
   }
 
  private:
@@ -101,17 +82,13 @@ class Sweeper {
   Process& reader_;
   int32_t set_;
   SegmentInfo segment_;
-  WriteAheadBound bound_;
-  PagesAtRisk at_risk_;
   std::set<PageIndex> written_;  // since the last release or rest
   std::set<PageIndex> with_data_;
-  std::set<PageIndex> neighbours_;  // the pages that the reader's node wrote last
-  std::set<PageIndex> in_turn_;     // those in which the writer has ever overwritten its data
 };
 
 // Lengths and places repeat, so that habits form and then turn out wrong.
-void sweep_and_crash(Simulation& sim, const PagePolicy& policy) {
-  Stage s(sim, {.pages = policy});
+void crash_loses_only_written_and_blank_pages(Simulation& sim) {
+  Stage s(sim);
   Random& random = sim.random();
   Sweeper sweeper(s);
   const int64_t usual = random.between(6, 40);
@@ -137,16 +114,10 @@ void sweep_and_crash(Simulation& sim, const PagePolicy& policy) {
   sweeper.crash_and_check();
 }
 
-void crash_loses_only_written_and_blank_pages(Simulation& sim) { sweep_and_crash(sim, {}); }
-void crash_loses_no_more_than_a_sweep_takes(Simulation& sim) {
-  sweep_and_crash(sim, {.strict_saves = false});
-}
-
 }  // namespace
 
 std::vector<Scenario> sweep_scenarios() {
-  return {{"crash-loses-only-written-and-blank-pages", crash_loses_only_written_and_blank_pages},
-          {"crash-loses-no-more-than-a-sweep-takes", crash_loses_no_more_than_a_sweep_takes}};
+  return {{"crash-loses-only-written-and-blank-pages", crash_loses_only_written_and_blank_pages}};
 }
 
 }  // namespace keyspan::sim

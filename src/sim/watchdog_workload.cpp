@@ -1,6 +1,6 @@
 // Each worker has a set and a queue of its own. It starts a victim on any node, kills it during its one call,
 // and looks at the object as soon as it sees the death. That call may have taken effect before, but never
-// after.
+// after. It also signals a receiver just before or after a send.
 
 #include "sim/workload.h"
 
@@ -33,11 +33,13 @@ class WatchdogWorkload final : public Workload {
     if (queue.value < 0) co_return unexpected(process, "watchdog: msgget", queue);
     for (bool ended = true; ended && carries_on();) {
       co_await think(process);
-      const int choice = random_.below(4);
+      const int choice = random_.below(5);
       if (choice < 2) {
         co_await watch_change(process, static_cast<int32_t>(set.value), ended);
       } else if (choice < 3) {
         co_await watch_sleep(process, static_cast<int32_t>(set.value), ended);
+      } else if (choice < 4) {
+        co_await watch_signal(process, static_cast<int32_t>(queue.value), ended);
       } else {
         co_await watch_send(process, static_cast<int32_t>(queue.value), ended);
       }
@@ -59,6 +61,14 @@ class WatchdogWorkload final : public Workload {
     return &victim;
   }
 
+  // Lets that time pass. Now and then the victim's call is being parked as it ends.
+  Task disturb(Process& process, Process* victim, Duration span) {
+    co_await process.sleep(span);
+    if (victim == nullptr || random_.percent(70)) co_return;
+    victim->signal(Signal::Ignored);
+    co_await process.sleep(random_.spread(20us, 10ms));
+  }
+
   // Gives up on a victim whose node or home is out of reach. Its call may then still arrive.
   Task kill_and_wait(Process& process, Process& victim, bool& seen) {
     victim.kill();
@@ -69,7 +79,7 @@ class WatchdogWorkload final : public Workload {
 
   Task kill_during(Process& process, sysv::Request request, bool& seen) {
     Process* victim = start_victim(request);
-    co_await process.sleep(random_.spread(20us, 10ms));
+    co_await disturb(process, victim, random_.spread(20us, 10ms));
     if (victim != nullptr) co_await kill_and_wait(process, *victim, seen);
   }
 
@@ -110,6 +120,27 @@ class WatchdogWorkload final : public Workload {
     co_await think(process);
     co_await ask(process, receive(queue, 0, IPC_NOWAIT), size);
     sim_.require(size == -ENOMSG || gone(), "watchdog: after its thread's death, msgsnd added a message");
+  }
+
+  // A receiver that has had a signal takes no later message, whatever the faults. One that has its signal
+  // later keeps the message, unless it can have been passed over.
+  Task watch_signal(Process& process, int32_t queue, bool& ended) {
+    const Instant began = sim_.now();
+    Process* victim = start_victim(receive(queue, 0));
+    if (victim == nullptr) co_return;
+    co_await disturb(process, victim, random_.spread(20us, 500ms));
+    const bool is_asleep = sim_.now() - began > 250ms, is_first = random_.percent(50);
+    if (is_first) victim->signal(Signal::Fatal);
+    int64_t size = 0;
+    co_await ask(process, send(queue, 1, "text"), size);
+    if (!is_first) victim->signal(Signal::Fatal);
+    co_await ask(process, receive(queue, 0, IPC_NOWAIT), size);
+    if (is_first) {
+      sim_.require(size >= 0 || gone(), "watchdog: a receiver took a message that was sent after its signal");
+    } else if (is_asleep && cluster_.calm_for(sim_.now() - began + 2s)) {
+      sim_.require(size < 0, "watchdog: a later signal took a message back");
+    }
+    co_await kill_and_wait(process, *victim, ended);
   }
 
   Task watch_sleep(Process& process, int32_t set, bool& ended) {

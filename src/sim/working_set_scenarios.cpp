@@ -13,23 +13,23 @@ using pages::Access;
 using pages::kPageSize;
 using pages::PageIndex;
 
-constexpr Duration kHop = 1ms;
-constexpr PageIndex kPages = 4096;
+constexpr Duration kSegmentHop = 1ms;
+constexpr PageIndex kSegmentPages = 4096;
 constexpr int kWarmUp = 30;  // rounds
-constexpr int kRounds = 40;
+constexpr int kTimedRounds = 40;
 
 // Programs that run by themselves on one segment, across hops of a fixed length.
-class Job : public Stage {
+class SegmentJob : public Stage {
  public:
-  explicit Job(Simulation& sim)
+  explicit SegmentJob(Simulation& sim)
       : Stage(
             sim,
             Blueprint{.machines = 10,
                       .settings = {.pages = {.strict_saves = false}, .object_shards = 16, .page_shards = 16},
-                      .weather = {.delay = kHop, .jitter = 1us}}),
+                      .weather = {.delay = kSegmentHop, .jitter = 1us}}),
         owner(spawn(0)),
         id_(static_cast<int32_t>(
-            call(owner, get(sysv::Kind::Segment, IPC_PRIVATE, kPages * kPageSize, kCreate)).value)),
+            call(owner, get(sysv::Kind::Segment, IPC_PRIVATE, kSegmentPages * kPageSize, kCreate)).value)),
         segment_(call(owner, attach(id_)).segment) {}
 
   Process& join(int machine) {
@@ -83,11 +83,11 @@ class Job : public Stage {
   // Call it at the start of each round, and after the last.
   void clock(int round) {
     if (round == kWarmUp) began_ = sim.now();
-    if (round == kWarmUp + kRounds) took_ = sim.now() - began_;
+    if (round == kWarmUp + kTimedRounds) took_ = sim.now() - began_;
   }
   void expect_hops(double most, Duration work = {}) {
     await_all();
-    const double hops = static_cast<double>((took_ / kRounds - work).count()) / kHop.count();
+    const double hops = static_cast<double>((took_ / kTimedRounds - work).count()) / kSegmentHop.count();
     sim.note("a round takes {:.1f} hops", hops);
     sim.require(hops <= most, "a round took {:.1f} hops, not {}", hops, most);
   }
@@ -109,8 +109,8 @@ class Job : public Stage {
 };
 
 // Its warm-up is short, so that it ends before the queue's head moves to one of the two.
-Task hand_over(Job& s, Process& process, int32_t queue, int side) {
-  for (int turn = 10; turn <= kWarmUp + kRounds; ++turn) {
+Task hand_over(SegmentJob& s, Process& process, int32_t queue, int side) {
+  for (int turn = 10; turn <= kWarmUp + kTimedRounds; ++turn) {
     if (side == 0) s.clock(turn);
     const PageIndex page = PageIndex{1000} * (turn % 2);
     if (turn % 2 == side) {
@@ -126,14 +126,14 @@ Task hand_over(Job& s, Process& process, int32_t queue, int side) {
 // The save takes three hops, and the message three or four. The copy comes
 // meanwhile, and the next rights nearly.
 void write_send_and_read_take_ten_hops(Simulation& sim) {
-  Job s(sim);
+  SegmentJob s(sim);
   const int32_t queue = s.make_queue(s.owner);
   for (const int side : {0, 1})
     s.start_timed(s.join(8 + side), [&, side](Process& self) { return hand_over(s, self, queue, side); });
   s.expect_hops(10.5);
 }
 
-Task update(Job& s, Process& process, int32_t lock, int rounds, Duration pause) {
+Task update(SegmentJob& s, Process& process, int32_t lock, int rounds, Duration pause) {
   for (int round = 0; round <= rounds; ++round) {
     s.clock(round);
     co_await process.call(operate(lock, op(0, -1, SEM_UNDO)));
@@ -144,46 +144,10 @@ Task update(Job& s, Process& process, int32_t lock, int rounds, Duration pause) 
 }
 
 void lock_write_and_unlock_take_six_hops(Simulation& sim) {
-  Job s(sim);
+  SegmentJob s(sim);
   const int32_t lock = s.make_set(s.owner, 1);
-  s.start_timed(s.join(9), [&](Process& self) { return update(s, self, lock, kWarmUp + kRounds, 0s); });
+  s.start_timed(s.join(9), [&](Process& self) { return update(s, self, lock, kWarmUp + kTimedRounds, 0s); });
   s.expect_hops(6.5);
-}
-
-// It has always found the lock free, and so asks for the page with it.
-void dead_waiter_takes_no_page(Simulation& sim) {
-  Job s(sim);
-  const int32_t lock = s.make_set(s.owner, 1);
-  Process& waiter = s.join(9);
-  s.start(waiter, [&](Process& self) { return update(s, self, lock, 10, 5ms); });
-  s.await_all();
-  s.call(s.owner, operate(lock, op(0, -1, SEM_UNDO)));
-  s.begin(waiter, operate(lock, op(0, -1, SEM_UNDO)));
-  sim.run_for(sim.random().between(40 * kHop, 200ms));
-  s.faults.crash(9);
-  s.expect(s.survives(7, 8, 10));
-}
-
-Task take_turns(Job& s, Process& process, int32_t queue, int side) {
-  for (int turn = side; turn < 20; turn += 2) {
-    if (turn > 0) co_await process.call(receive(queue, 1 + side));
-    co_await s.write(process, 100, 120, 0, turn);
-    co_await process.call(send(queue, 2 - side, ""));
-  }
-}
-
-// Each message so far has meant the same buffer, but the next may not.
-void woken_worker_takes_no_buffer_before_it_touches_one(Simulation& sim) {
-  Job s(sim);
-  const int32_t queue = s.make_queue(s.owner);
-  Process& worker = s.join(8);
-  s.start(worker, [&](Process& self) { return take_turns(s, self, queue, 0); });
-  s.start(s.join(9), [&](Process& self) { return take_turns(s, self, queue, 1); });
-  s.await_all();
-  s.call(worker, receive(queue, 1));
-  sim.run_for(sim.random().between(0s, 8 * kHop));
-  s.faults.crash(8);
-  s.expect(s.survives(100, 120, 19));
 }
 
 struct Stencil {
@@ -195,9 +159,9 @@ struct Stencil {
 };
 
 // Each slab's last page is the next one's first.
-Task step(Job& s, Process& process, const Stencil& plan, int rank) {
+Task step(SegmentJob& s, Process& process, const Stencil& plan, int rank) {
   const PageIndex grid = (plan.ranks + 2) * plan.slab;
-  for (int round = 0; round <= kWarmUp + kRounds; ++round) {
+  for (int round = 0; round <= kWarmUp + kTimedRounds; ++round) {
     if (rank == 0) s.clock(round);
     const PageIndex to = grid * (round % 2) + (rank + 1) * plan.slab;
     const PageIndex from = grid * (1 - round % 2) + (rank + 1) * plan.slab;
@@ -215,7 +179,7 @@ Task step(Job& s, Process& process, const Stencil& plan, int rank) {
 
 // Six for the shared page unless the work hides them, three to save the halos, and rank 0's calls.
 void stencil_step_waits_for_one_page(Simulation& sim) {
-  Job s(sim);
+  SegmentJob s(sim);
   Random& random = sim.random();
   const Stencil plan{
       .ranks = static_cast<int>(random.between(8, 20)),
@@ -231,7 +195,7 @@ void stencil_step_waits_for_one_page(Simulation& sim) {
   s.expect_hops(24, plan.work);
 }
 
-Task write_columns(Job& s, Process& process, PageIndex stride, uint64_t& waits) {
+Task write_columns(SegmentJob& s, Process& process, PageIndex stride, uint64_t& waits) {
   const auto misses = [&] { return s.cluster.agent(9)->node().cache().stats().misses; };
   co_await s.write(process, 0, 400, 0, 1);
   for (PageIndex page = 600; page > 570; --page) {
@@ -246,7 +210,7 @@ Task write_columns(Job& s, Process& process, PageIndex stride, uint64_t& waits) 
 }
 
 void quiet_matrix_comes_back_in_few_waits(Simulation& sim) {
-  Job s(sim);
+  SegmentJob s(sim);
   const PageIndex stride = sim.random().between(2, 6);
   uint64_t waits = 0;
   s.start(s.join(9), [&](Process& self) { return write_columns(s, self, stride, waits); });
@@ -254,7 +218,7 @@ void quiet_matrix_comes_back_in_few_waits(Simulation& sim) {
   sim.require(waits < 25, "it waited {} times", waits);
 }
 
-Task rewrite(Job& s, Process& process, int32_t set, PageIndex pages, int rounds, Duration work) {
+Task rewrite(SegmentJob& s, Process& process, int32_t set, PageIndex pages, int rounds, Duration work) {
   for (int round = 1; round <= rounds; ++round) {
     co_await process.sleep(work);
     co_await s.write(process, 0, pages, 0, round);
@@ -262,72 +226,29 @@ Task rewrite(Job& s, Process& process, int32_t set, PageIndex pages, int rounds,
   }
 }
 
-void rewritten_record_is_safe_between_writes(Simulation& sim) {
-  Job s(sim);
-  const int32_t set = s.make_set(s.owner, 0);
-  const PageIndex pages = sim.random().between(1, 15);
-  const Duration work = sim.random().spread(10us, 50ms);
-  s.start(s.join(9), [&](Process& self) { return rewrite(s, self, set, pages, 12, work); });
-  s.await_all();
-  sim.run_for(sim.random().spread(10us, 100ms));
-  s.faults.crash(9);
-  s.expect(s.survives(0, pages, 12));
-}
-
-void large_result_is_safe_at_its_release(Simulation& sim) {
-  Job s(sim);
-  const int32_t set = s.make_set(s.owner, 0);
-  const int rounds = sim.random().between(1, 2);  // its place may have been cleared first
-  s.start(s.join(9), [&](Process& self) { return rewrite(s, self, set, 300, rounds, 5ms); });
-  s.await_all();
-  s.faults.crash(9);
-  s.expect(s.survives(0, 300, rounds));
-}
-
-Task sweep_in_bands(Job& s, Process& process, int32_t set, int rounds) {
-  for (int turn = 0; turn < 4 * rounds; ++turn) {
-    for (PageIndex page = turn % 4; page < 256; page += 4)
-      co_await s.write(process, page, page + 1, 0, turn / 4 + 1);
-    co_await process.call(operate(set, op(0, 1)));
-    co_await process.sleep(1ms);
-  }
-}
-
-void slab_swept_in_bands_is_saved(Simulation& sim) {
-  Job s(sim);
-  const int32_t set = s.make_set(s.owner, 0);
-  Process& writer = s.join(9);
-  s.start(writer, [&](Process& self) { return sweep_in_bands(s, self, set, 40); });
-  s.await_all();
-  s.faults.crash(9);
-  s.expect(s.survives(0, 256, 40));
-}
-
-void private_run_is_saved_when_it_is_left_alone(Simulation& sim) {
-  Job s(sim);
+// No call, and no rest, saves a slab. It is lost loudly, unless its writer has left or another node has read
+// it.
+void slab_is_saved_only_when_it_is_wanted(Simulation& sim) {
+  SegmentJob s(sim);
   const int32_t set = s.make_set(s.owner, 0);
   const Duration work = sim.random().spread(1ms, 500ms);
   Process& writer = s.join(9);
-  const auto saved = [&] { return s.cluster.agent(9)->node().cache().stats().pages_saved; };
-  s.start(writer, [&](Process& self) { return rewrite(s, self, set, 300, 19, work); });
-  s.await_all();
-  const uint64_t while_learning = saved();
   s.start(writer, [&](Process& self) { return rewrite(s, self, set, 300, 20, work); });
   s.await_all();
-  sim.require(while_learning < 1800 && saved() == while_learning, "it saved {} pages, {} of them at first",
-              saved(), while_learning);
-  if (sim.random().percent(50)) {
-    writer.kill();
-    sim.run_for(50ms);
-  } else {
-    sim.run_for(std::max<Duration>(6 * (work + 50 * kHop), 400ms));
-  }
+  sim.run_for(2s);
+  const uint64_t saved = s.cluster.agent(9)->node().cache().stats().pages_saved;
+  sim.require(saved == 0, "it saved {} pages", saved);
+  const bool leaves = sim.random().percent(40);
+  const bool is_read = sim.random().percent(40);
+  if (leaves) writer.kill();
+  if (is_read) s.expect(s.survives(0, 300, 20));
+  sim.run_for(50ms);
   s.faults.crash(9);
-  s.expect(s.survives(0, 300, 20));
+  s.expect(s.survives(0, 300, 20) == (leaves || is_read));
 }
 
 void call_leaves_other_processes_pages_alone(Simulation& sim) {
-  Job s(sim);
+  SegmentJob s(sim);
   const int32_t set = s.make_set(s.owner, 0);
   s.start(s.join(9), [&](Process& self) { return s.write(self, 0, 4, 0, 1); });
   s.await_all();
@@ -341,15 +262,9 @@ std::vector<Scenario> working_set_scenarios() {
   return {
       {"write-send-and-read-take-ten-hops", write_send_and_read_take_ten_hops},
       {"lock-write-and-unlock-take-six-hops", lock_write_and_unlock_take_six_hops},
-      {"dead-waiter-takes-no-page", dead_waiter_takes_no_page},
-      {"woken-worker-takes-no-buffer-before-it-touches-one",
-       woken_worker_takes_no_buffer_before_it_touches_one},
       {"stencil-step-waits-for-one-page", stencil_step_waits_for_one_page},
       {"quiet-matrix-comes-back-in-few-waits", quiet_matrix_comes_back_in_few_waits},
-      {"rewritten-record-is-safe-between-writes", rewritten_record_is_safe_between_writes},
-      {"large-result-is-safe-at-its-release", large_result_is_safe_at_its_release},
-      {"slab-swept-in-bands-is-saved", slab_swept_in_bands_is_saved},
-      {"private-run-is-saved-when-it-is-left-alone", private_run_is_saved_when_it_is_left_alone},
+      {"slab-is-saved-only-when-it-is-wanted", slab_is_saved_only_when_it_is_wanted},
       {"call-leaves-other-processes-pages-alone", call_leaves_other_processes_pages_alone},
   };
 }

@@ -73,6 +73,25 @@ def test_retired_voters_start_no_second_cluster_from_copies(folder, in_place):
         assert "File exists" in cluster.run(0, CREATE, check=False).stderr
 
 
+def test_retired_voters_whose_disks_are_rolled_back_rejoin_if_nothing_is_cut():
+    """A hard link brings back the file's birth time too, as a snapshot of a disk does."""
+    with LocalCluster(len(LISTED)) as cluster:
+        logs = [cluster.directory / f"node{node}/data/council.log" for node in LISTED]
+        await_rest(cluster, len(LISTED))
+        for log in logs:
+            eventually(log.exists)
+            log.with_name("same-file").hardlink_to(log)
+        contents = [log.with_name("same-file").read_bytes() for log in logs]
+        retire(cluster, LISTED)
+        cluster.run(3, CREATE)
+        for log, content in zip(logs, contents):
+            log.with_name("same-file").replace(log).write_bytes(content)
+        for node in LISTED:
+            cluster.drill("restart", node)
+        eventually(lambda: cluster.ask_agent(0, "status")["serving"])
+        assert "File exists" in cluster.run(0, CREATE, check=False).stderr
+
+
 def test_copies_from_before_the_cluster_grew_start_no_second_one(folder):
     with LocalCluster(len(LISTED)) as cluster:
         back_up(cluster, folder)

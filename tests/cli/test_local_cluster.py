@@ -7,8 +7,9 @@ import signal
 
 import pytest
 from imaging_job import ImagingJob
-from localcluster import BareKernel, LocalCluster
+from localcluster import BareKernel, LocalCluster, eventually
 from support import *
+from weather import inside
 
 
 def one_line_failure(*arguments):
@@ -36,6 +37,22 @@ def test_up_returns_a_cluster_at_rest(nodes, voters, copies):
             pid = int(cluster.run(member["index"], ["sh", "-c", "echo $$"]).stdout)
             assert 0 <= pid - member["first_pid"] < member["pid_count"]
         assert f"Nodes: {nodes} of {nodes} up" in cluster.keyspan("status").stdout
+
+
+@pytest.mark.parametrize("text, copies", [("\ufefflease_ms = 4000\n", 2), ("  copies = 3\n", 3), ("'copies' = 2\n", 2)])
+def test_a_council_of_one_takes_the_settings_as_they_were_written(tmp_path, text, copies):
+    (tmp_path / "own.toml").write_text(text, encoding="utf-8")
+    with LocalCluster(3, ["--voters", 1, "--config", tmp_path / "own.toml"]) as cluster:
+        total = cluster.status()["shards"]["total"]
+        eventually(lambda: sum(member["copies"] for member in cluster.status()["nodes"]) == copies * total)
+
+
+def test_a_bad_setting_is_named_by_its_own_line(tmp_path):
+    (tmp_path / "own.toml").write_text("lease_ms = 4000\ncolour = 1\n")
+    try:
+        assert ":2: unknown key" in one_line_failure("up", "--nodes", 2, "--dir", tmp_path / "c", "--config", tmp_path / "own.toml")
+    finally:
+        keyspan("down", "--dir", tmp_path / "c", check=False)
 
 
 def test_the_imaging_job_gives_the_bare_kernels_image(folder):
@@ -74,6 +91,25 @@ def test_down_leaves_nothing(folder, monkeypatch, first):
         assert all(map(is_dead, [*processes, spinner.pid]))
         assert not cgroup.exists() and not cluster.directory.exists()
         assert "was killed" in spinner.last_words()
+
+
+def test_packets_are_delayed_and_lost_until_down(monkeypatch):
+    monkeypatch.delenv("KEYSPAN_KEEP_DIR", raising=False)
+    probe = """if True:
+        import socket, time
+        ends = socket.socket(type=socket.SOCK_DGRAM); ends.bind(("127.9.0.1", 0)); ends.settimeout(10)
+        began = time.monotonic()
+        for number in range(200): ends.sendto(b"%d" % number, ends.getsockname())
+        numbers = [int(ends.recv(9))]; first = time.monotonic() - began
+        while numbers[-1] != -1: ends.sendto(b"-1", ends.getsockname()); numbers.append(int(ends.recv(9)))
+        print(first, len(numbers) - 1)
+    """
+    with LocalCluster(1, ["--delay-ms", 20, "--loss", 10]) as cluster:
+        seconds, arrived = map(float, run_checked(inside(cluster, "/usr/bin/python3", "-c", probe)).stdout.split())
+        assert seconds >= 0.02 and 100 < arrived < 200
+        carrier = int((cluster.directory / "weather.pid").read_text().split()[0])
+        cluster.keyspan("down")
+        assert is_dead(carrier) and not cluster.directory.exists()
 
 
 def test_a_long_folder_with_other_files_in_it(folder, monkeypatch):

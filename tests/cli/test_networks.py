@@ -81,9 +81,9 @@ def test_calls_pass_where_large_datagrams_do_not():
         assert all("refused" not in (cluster.directory / f"node{node}/log").read_text() for node in range(3))
 
 
-def test_a_node_behind_a_long_queue_reads_pages_and_takes_its_shards_back():
+def test_a_node_behind_a_long_queue_reads_pages_and_takes_its_shards_back(folder):
     attach = "$at = shmat(shmget(1, 1 << 18, IPC_CREAT | 0600), undef, 0);"
-    with LocalCluster(4) as cluster:
+    with configured(folder, 4, "relieve_slow_nodes = false") as cluster:
         cluster.run(0, [*PERL, attach + "memwrite($at, 'x' x (1 << 18), 0, 1 << 18)"])
         before = cluster.ask_agent(0, "status")["nodes"][3]
         with Weather(cluster, "--delay-ms", 400, source=before["address"].partition(":")[0]):

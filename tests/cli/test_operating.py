@@ -5,7 +5,7 @@ import subprocess
 import sys
 
 import pytest
-from localcluster import LocalCluster, eventually, run_checked
+from localcluster import BIN, LocalCluster, eventually, run_checked
 
 PERL = ["perl", "-MIPC::SysV=IPC_CREAT,SEM_UNDO", "-e"]
 TAKE = "$| = 1; semop(semget(7, 2, 0), pack('s!3', 1, -1, SEM_UNDO)) or die; print qq($$\\n); <STDIN>"
@@ -47,6 +47,8 @@ def test_top_and_metrics_count_calls(cluster):
     assert [row["key"] for row in top["hot_objects"]] == [7]
     assert top["busiest_nodes"][0]["name"] == "node3"
     assert "0x00000007" in cluster.keyspan("top").stdout
+    assert "0x00000007" in cluster.keyspan("top", "--space", top["hot_objects"][0]["space"]).stdout
+    assert "0x00000007" not in cluster.keyspan("top", "--space", "another").stdout
 
     host = cluster.status()["nodes"][0]["address"].partition(":")[0]
     holder = (cluster.directory / "network.pid").read_text().split()[0]
@@ -54,6 +56,7 @@ def test_top_and_metrics_count_calls(cluster):
     fetch = f"{idle}; import http.client as h; c = h.HTTPConnection('{host}', 7461, timeout=25); c.request('GET', '/metrics'); print(c.getresponse().read().decode())"
     metrics = run_checked(["nsenter", f"--net=/proc/{holder}/ns/net", sys.executable, "-c", fetch]).stdout
     assert 'keyspan_call_seconds_count{call="semop"} 1\n' in metrics
+    assert "keyspan_fault_seconds_count " in metrics
     assert "keyspan_nodes 4\n" in metrics
 
 
@@ -79,6 +82,16 @@ def test_drain_waits_for_programs_and_loses_nothing_in_a_rolling_restart(cluster
     read = "for (0..3) { shmread(shmget(8, 0, 0), $text, $_ * 4096, 2) or die; print $text }"
     assert cluster.run(3, [*PERL, read]).stdout == "n0n1n2n3"
     assert cluster.run(3, [*PERL, TAKE], input="\n").returncode == 0
+
+
+def test_a_drain_names_the_programs_that_it_waits_for(cluster):
+    program = cluster.start(3, [*PERL, MAKE_SET + "; $| = 1; print qq($$\\n); <STDIN>"], **PIPES)
+    pid = int(program.stdout.readline())
+    with subprocess.Popen([BIN / "keyspan", "drain", "--dir", cluster.directory, "node3"], stderr=subprocess.PIPE, text=True) as drain:
+        said = next(line for line in drain.stderr if "programs" in line)
+        program.communicate("\n", timeout=60)
+        assert drain.wait(120) == 0
+    assert f"{pid} perl" in said
 
 
 def test_status_names_a_lost_page(cluster):

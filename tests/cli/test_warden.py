@@ -581,19 +581,6 @@ def test_a_frozen_program_that_is_moved_out_is_killed(node, folder, mode):
     other.wait_until_running()
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: moved-while-frozen")
-def test_a_frozen_program_that_is_moved_out_never_runs(node, folder):
-    strays = [Spinner(node, 0, folder) for _ in range(8)]
-    node.tell("withhold-lease")
-    node.expect("frozen")
-    strays[0].wait_until_frozen()
-    frozen_by = boot_time()
-    for stray in strays:
-        move_out(stray)
-        stray.last_words()
-    assert max(stray.last_alive() for stray in strays) < frozen_by
-
-
 def test_pids_stay_in_range_through_many_times_the_range(node):
     runners = [node.start(0, [SUBJECT, "take-pids", 20_000], stdout=subprocess.PIPE) for _ in range(4)]
     for runner in runners:

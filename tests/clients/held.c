@@ -3,7 +3,7 @@
 //   jump      a handler that jumps out of msgrcv finds each message that was taken in the buffer
 //   large     the same for a message that one ioctl cannot carry, and all or none of GETALL's values
 //   shared    the same, with the buffer in a segment's untouched pages
-//   secret    the same, with the buffer in memory that no other process can write
+//   secret    memory that no other process can write takes a small result, and is refused for a large one
 //   cancel    a thread that is cancelled in msgrcv has taken nothing, and in msgsnd has sent nothing
 //   nested    a handler's calls change neither the arguments nor the output of the call that it interrupts
 //   fork      the child of a handler returns from the interrupted call too
@@ -123,12 +123,33 @@ static void shared(void) {
 }
 
 static void secret(void) {
-  const size_t size = kLargeRounds * sizeof(struct Large);
+  static struct Large sent = {1, {7}};
   const int file = syscall(SYS_memfd_secret, 0);
-  if (file < 0 || ftruncate(file, size) != 0) exit(3);
-  struct Large* buffers = mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
-  if (buffers == MAP_FAILED) exit(3);
-  jump_with(buffers);
+  if (file < 0 || ftruncate(file, sizeof sent) != 0) exit(3);
+  struct Large* got = mmap(NULL, sizeof sent, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+  if (got == MAP_FAILED) exit(3);
+  const int queue = msgget(IPC_PRIVATE, 0600);
+  REQUIRE(msgsnd(queue, &sent, sizeof sent.values, 0) == 0 && msgsnd(queue, &sent, 16000, 0) == 0);
+  REQUIRE(msgrcv(queue, got, sizeof sent.values, 0, 0) == -1 && errno == EFAULT && got->type == 0);
+  static struct Large kept;
+  REQUIRE(msgrcv(queue, &kept, sizeof sent.values, 0, 0) == sizeof sent.values && kept.values[0] == 7);
+  REQUIRE(msgrcv(queue, got, sizeof sent.values, 0, 0) == 16000 && got->values[0] == 7);
+}
+
+// The buffer lies below a mapping that grows down, and then where nothing is mapped.
+static void ungrown(void) {
+  enum { kRoom = 8 << 20 };
+  static struct Large sent = {1, {7}};
+  const int flags = MAP_PRIVATE | MAP_ANONYMOUS, queue = msgget(IPC_PRIVATE, 0600);
+  REQUIRE(msgsnd(queue, &sent, sizeof sent.values, 0) == 0);
+  char* top = (char*)mmap(NULL, kRoom, PROT_NONE, flags, -1, 0) + kRoom - 4096;
+  munmap(top + 4096 - kRoom, kRoom);
+  REQUIRE(mmap(top, 4096, PROT_READ | PROT_WRITE, flags | MAP_FIXED | MAP_GROWSDOWN, -1, 0) == top);
+  struct Large* got = (struct Large*)top - 2;
+  REQUIRE(msgrcv(queue, got, sizeof sent.values, 0, 0) == sizeof sent.values && got->values[0] == 7);
+  REQUIRE(munmap(top + 4096 - kRoom, kRoom) == 0 && msgsnd(queue, &sent, sizeof sent.values, 0) == 0);
+  REQUIRE(msgrcv(queue, got, sizeof sent.values, 0, 0) == -1 && errno == EFAULT);
+  REQUIRE(msgrcv(queue, &sent, sizeof sent.values, 0, IPC_NOWAIT) == -1 && errno == ENOMSG);
 }
 
 static _Atomic long queued;  // by the calls that have returned
@@ -290,7 +311,7 @@ int main(int argc, char** words) {
                 {"context", context}, {"pending", pending}, {"group", group},
                 {"jail", jail},       {"place", place},     {"large", large},
                 {"shared", shared},   {"cancel", cancel},   {"socket", time_a_socket},
-                {"secret", secret}};
+                {"secret", secret},   {"ungrown", ungrown}};
   set = semget(IPC_PRIVATE, 2, 0600);
   for (size_t i = 0; argc == 2 && i < sizeof kCases / sizeof *kCases; ++i) {
     if (strcmp(words[1], kCases[i].name) != 0) continue;

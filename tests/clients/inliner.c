@@ -120,6 +120,7 @@ static long obey(const char* verb, const char* object) {
   if (strcmp(verb, "mlock") == 0) return call(SYS_mlock, middle, kPage, 0);
   if (strcmp(verb, "madvise") == 0) return call(SYS_madvise, middle, kPage, MADV_DONTFORK);
   if (strcmp(verb, "wake") == 0) return call(SYS_futex, (long)segment, FUTEX_WAKE, 1);
+  if (strcmp(verb, "change") == 0) return ++*(volatile char*)segment;
   if (strcmp(verb, "sleep") == 0) return syscall(SYS_futex, segment, FUTEX_WAIT, 0, NULL);
   if (strcmp(verb, "pid") == 0) return getpid();
   if (strcmp(verb, "kill") == 0) return call(SYS_kill, atoi(object), 0, 0);

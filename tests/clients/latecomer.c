@@ -1,14 +1,17 @@
 // latecomer WAY KEY: once its input ends, makes a call that must sleep, and ends with its errno. With "ops"
 // or "limit", that argument is in a segment, which "fill" has prepared. "threads" is "ops" beside an idle
-// thread, and "raw" also sets its handler by a raw system call.
+// thread. "raw" also sets its handler through syscall(), and "sandboxed" has a seccomp filter instead.
 
 #include <errno.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <poll.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/prctl.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
 #include <sys/syscall.h>
@@ -27,6 +30,12 @@ static void* idle(void* unused) {
   return unused;
 }
 
+static void enter_sandbox(void) {
+  struct sock_filter allow = BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW);
+  prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+  if (prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){1, &allow}) != 0) abort();
+}
+
 int main(int count, char** words) {
   if (count != 3) return 2;
   const char* way = words[1];
@@ -36,8 +45,8 @@ int main(int count, char** words) {
     return 0;
   }
   const int set = semget(IPC_PRIVATE, 1, 0600);
-  const int is_raw = strcmp(way, "raw") == 0;
-  if (is_raw || strcmp(way, "threads") == 0) {
+  const int is_raw = strcmp(way, "raw") == 0, is_sandboxed = strcmp(way, "sandboxed") == 0;
+  if (is_raw || is_sandboxed || strcmp(way, "threads") == 0) {
     pthread_create(&(pthread_t){0}, NULL, idle, NULL);
     way = "ops";
   }
@@ -49,6 +58,7 @@ int main(int count, char** words) {
     action[0] = (long)on_signal;
     syscall(SYS_rt_sigaction, SIGUSR1, action, NULL, 8);
   }
+  if (is_sandboxed) enter_sandbox();
   puts("ready");
   fflush(stdout);
   poll(&(struct pollfd){STDIN_FILENO, POLLIN, 0}, 1, -1);  // a read would need the tracer

@@ -2,6 +2,7 @@
 // meddler first: new threads make their first calls beside such a thread.
 // meddler fresh: new processes make their first attaches beside such a thread.
 // meddler reopen, meddler each: the closing thread then opens a file; the second closes one by one.
+// meddler release: new processes make their first posts beside a thread that closes all and opens a file.
 // meddler orphan: a child of vfork closes a file after its parent has died in an attach.
 // meddler lock: locks all memory while it has the view of an attachment that is gone.
 
@@ -10,6 +11,7 @@
 #include <pthread.h>
 #include <sched.h>
 #include <signal.h>
+#include <stdatomic.h>
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/sem.h>
@@ -110,6 +112,37 @@ static void call_first_beside_closes(void) {
   if (semctl(set, 0, GETVAL) != kThreads) errx(1, "a post is missing or repeated");
 }
 
+static atomic_bool has_posted;
+
+static void* reopen_when_one_is_open(void* unused) {
+  while (fcntl(3, F_GETFD) < 0 && !has_posted) continue;
+  closefrom(3);
+  const int file = open("/dev/null", O_WRONLY | O_CLOEXEC);
+  while (!has_posted) usleep(100);
+  if (write(file, "", 1) != 1) err(1, "the program's own file");
+  return unused;
+}
+
+// A process's first release lists its open files and its mappings.
+static void post_first_beside_reopening(int id) {
+  int set = semget(IPC_PRIVATE, 1, 0600);
+  for (int round = 0; round < 100; ++round) {
+    if (fork() == 0) {
+      pthread_t closer = 0;
+      closefrom(3);
+      attach(id);
+      pthread_create(&closer, NULL, reopen_when_one_is_open, NULL);
+      usleep(1000);
+      post(&set);
+      has_posted = 1;
+      _exit(pthread_join(closer, NULL));
+    }
+    int status = 0;
+    if (wait(&status) < 0 || status != 0) errx(1, "a child has failed");
+  }
+  if (semctl(set, 0, GETVAL) != 100) errx(1, "a post is missing or repeated");
+}
+
 // The child inherits the attachment's view, as a thread finds it during another's munmap.
 static void lock_beside_an_old_view(int id) {
   char* segment = attach(id);
@@ -158,13 +191,14 @@ static void close_in_orphans(int id) {
 }
 
 int main(int count, char** words) {
-  if (count != 2) errx(2, "usage: meddler close|first|fresh|reopen|each|orphan|lock");
+  if (count != 2) errx(2, "usage: meddler close|first|fresh|reopen|each|release|orphan|lock");
   const int id = shmget(IPC_PRIVATE, kSize, 0600);
   if (strcmp(words[1], "close") == 0) attach_beside_closes(id);
   if (strcmp(words[1], "first") == 0) call_first_beside_closes();
   if (strcmp(words[1], "fresh") == 0) attach_first_beside_closes(id);
   if (strcmp(words[1], "reopen") == 0) attach_beside_reopening(id, NULL);
   if (strcmp(words[1], "each") == 0) attach_beside_reopening(id, words);
+  if (strcmp(words[1], "release") == 0) post_first_beside_reopening(id);
   if (strcmp(words[1], "orphan") == 0) close_in_orphans(id);
   if (strcmp(words[1], "lock") == 0) lock_beside_an_old_view(id);
   return shmctl(id, IPC_RMID, NULL);

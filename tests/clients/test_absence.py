@@ -167,7 +167,7 @@ def test_a_watchdog_sees_its_process_end(cluster):
         look = [*NOBODY, "sh", "-c", f"ps -o user= -p {pid}; [ -e /proc/{pid}/exe ]; echo $?"]
         assert cluster.run(0, look, cwd="/").stdout == "nobody\n0\n"
         assert cluster.run(0, ["cut", "-d ", "-f28,48", f"/proc/{pid}/stat"]).stdout == "0 0\n", "addresses are private"
-        change = cluster.run(0, [*NOBODY, "chmod", "700", f"/run/keyspan/proc/{pid}"], check=False, cwd="/")
+        change = cluster.run(0, [*NOBODY, "chmod", "700", f"/run/keyspan/copies/{pid}"], check=False, cwd="/")
         assert "Read-only" in change.stderr
     assert cluster.run(0, look, cwd="/").stdout == "1\n"
 
@@ -208,10 +208,52 @@ def test_root_needs_its_capability_to_signal_another_users_process(cluster):
             assert cluster.run(node, ["setpriv", "--bounding-set=-kill", "--inh-caps=-kill", *ask]).stdout == str(errno.EPERM)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: remote-pid-silent-misses")
-@pytest.mark.parametrize("tool", ["ionice -p", "prlimit --core=0 -p"])
-def test_tools_find_another_nodes_process(cluster, holder, tool):
-    assert cluster.run(0, [*tool.split(), holder], check=False).returncode == 0
+# asker PID CALL: prints the call's errno.
+ASKER = r"""#define _GNU_SOURCE
+#include <errno.h>
+#include <sched.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int main(int argc, char** argv) {
+  const int pid = atoi(argv[1]), call = atoi(argv[2]);
+  long buffer[16] = {48};
+  struct sched_param none = {0};
+  char path[32];
+  sprintf(path, "/proc/%d", pid);
+  switch (call) {
+    case 0: syscall(SYS_ioprio_get, 1, pid); break;
+    case 1: syscall(SYS_ioprio_set, 1, pid, 0); break;
+    case 2: syscall(SYS_ioprio_get, 2, pid); break;
+    case 3: syscall(SYS_sched_getattr, pid, buffer, 48, 0); break;
+    case 4: syscall(SYS_sched_setattr, pid, buffer, 0); break;
+    case 5: sched_setscheduler(pid, SCHED_OTHER, &none); break;
+    case 6: sched_setparam(pid, &none); break;
+    case 7: sched_rr_get_interval(pid, (void*)buffer); break;
+    case 8: if (chdir(path) == 0) errno = 0;
+  }
+  printf("%d", errno);
+}"""
+
+
+@pytest.mark.parametrize("linking", ["-pie", "-static"])
+def test_no_call_about_another_nodes_process_takes_it_for_dead(cluster, dead, tmp_path, linking):
+    run_checked(["gcc", linking, "-x", "c", "-", "-o", tmp_path / "asker"], input=ASKER)
+    with cluster.start(1, ["setsid", "-w", "sh", "-c", "echo $$; read line"], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        pid = int(process.stdout.readline())
+        for call, (refusal, absence) in enumerate([(errno.EPERM, errno.ESRCH)] * 8 + [(errno.EACCES, errno.ENOENT)]):
+            asked = [cluster.run(node, [tmp_path / "asker", target, call]) for node, target in ((1, pid), (0, pid), (0, dead))]
+            assert [(int(done.stdout), "another node" in done.stderr) for done in asked] == [(0, False), (refusal, True), (absence, False)], call
+
+
+def test_realpath_follows_another_nodes_links_and_refuses_its_folder(cluster, dead):
+    with cluster.start(1, ["sh", "-c", "echo $$; read line"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, cwd="/usr") as process:
+        pid = int(process.stdout.readline())
+        script = "import ctypes, sys; resolve = ctypes.CDLL('libc.so.6', use_errno=True).realpath; resolve.restype = ctypes.c_char_p\n"
+        script += "for path in sys.argv[1:]: print(resolve(path.encode(), None) or ctypes.get_errno())"
+        done = cluster.run(0, ["/usr/bin/python3", "-c", script, f"/proc/{pid}/cwd", f"/proc/{pid}", f"/proc/{dead}"])
+        assert done.stdout.split() == ["b'/usr'", str(errno.EACCES), str(errno.ENOENT)] and "another node" in done.stderr
 
 
 def test_another_nodes_processors_and_limits_are_read_with_the_callers_rights(cluster):

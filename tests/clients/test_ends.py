@@ -28,6 +28,10 @@ HOLD = "(0, -1, UNDO)"
 SUSPECTED = 0.8  # seconds of silence
 WHY_IT_WAITS = "its end waits for a node that does not answer"
 
+# A few brief cuts in a row are a lossy link. The council would take the victim's shards, and later give it others,
+# beneath tests that choose objects by their chains.
+NO_RELIEF = "relieve_slow_nodes = false\n"
+
 
 class Puppet:
     def __init__(self, machines, node, folder):
@@ -198,13 +202,15 @@ class World:
 @pytest.fixture(scope="module", params=["kernel", "cluster"])
 def machines(request, tmp_path_factory):
     config = tmp_path_factory.mktemp("machines") / "config.toml"
-    config.write_text("lease_ms = 10000\n" if request.param == "long lease" else "")
+    config.write_text(NO_RELIEF + ("lease_ms = 10000\n" if request.param == "long lease" else ""))
     with BareKernel(4) if request.param == "kernel" else PairedCluster(4, ["--config", config]) as made:
         yield made
 
 
 @pytest.fixture
 def world(machines, tmp_path):
+    if isinstance(machines, LocalCluster):
+        assert NO_RELIEF in (machines.directory / "node0/config.toml").read_text()
     made = World(machines, tmp_path)
     yield made
     for puppet in made.puppets:

@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 from localcluster import BIN, LocalCluster, eventually, run_checked
 from support import PIPES, PairedCluster, comes_true, program_of, read_line
-from test_ends import HOLD, VICTIM, WHY_IT_WAITS, Puppet, World, world  # noqa: F401 (a fixture)
+from test_ends import HOLD, NO_RELIEF, VICTIM, WHY_IT_WAITS, Puppet, World, world  # noqa: F401 (a fixture)
 
 CLIENTS = BIN.parent / "tests/clients"
 SET = "libc.semget({key}, 1, 0o1600)"
@@ -30,7 +30,7 @@ HABITS = {
 @pytest.fixture(scope="module")
 def machines(tmp_path_factory):
     config = tmp_path_factory.mktemp("machines") / "config.toml"
-    config.write_text("lease_ms = 60000\n")
+    config.write_text(NO_RELIEF + "lease_ms = 60000\n")
     with LocalCluster(4, ["--config", config]) as made:
         yield made
 
@@ -195,19 +195,26 @@ def assert_holds_no_other(world, patience, last_line=None):
     assert neighbour.is_seen_to_end(patience)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: robust-mutex-shows-end")
-def test_a_robust_mutex_shows_no_end_during_a_cut(world, tmp_path):
+def test_an_end_awaits_its_undo_though_a_robust_mutex_has_shown_it(world, tmp_path):
     file, victim, owner_died = tmp_path / "mutex", world.victim, 1 << 30
+    id = world.set(1)
     file.write_bytes(bytes(4096))
-    assert victim(f"semop({world.set(1)}, {HOLD})") == 0
+    assert victim(f"semop({id}, {HOLD})") == 0
     victim(f"ballast.append(__import__('mmap').mmap(os.open('{file}', os.O_RDWR), 0))")
     mutex, kind = (f"ctypes.byref(ctypes.c_char.from_buffer(ballast[0], {at}))" for at in (0, 64))
     for call in [f"attr_setpshared({kind}, 1)", f"attr_setrobust({kind}, 1)", f"_init({mutex}, {kind})", f"_lock({mutex})"]:
         assert victim(f"libc.pthread_mutex{call}") == 0
     world.machines.drill("cut", VICTIM)
     victim.kill_unseen()
-    eventually(lambda: WHY_IT_WAITS in victim.errors.read_text())
-    assert struct.unpack_from("I", file.read_bytes())[0] & owner_died == 0
+    eventually(lambda: struct.unpack_from("I", file.read_bytes())[0] & owner_died)
+    assert_end_awaits_its_undo(world, id)
+
+
+def assert_end_awaits_its_undo(world, id):
+    """As on Linux, an earlier sign of the end may come before the undo."""
+    assert not world.victim.is_seen_to_end(0.5)
+    world.machines.drill("heal")
+    assert (world.victim.result(), world.observer(f"semctl({id}, GETVAL)")) == ("ended", 1)
 
 
 def test_a_static_child_that_has_made_no_call_holds_no_other_exit(world, tmp_path):
@@ -453,15 +460,14 @@ int main(void) {
     cluster.run(0, [tmp_path / "user"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: sharer-ends-early")
-def test_a_first_thread_without_a_robust_list_shows_no_end_during_a_cut(world):
+def test_an_end_awaits_its_undo_though_its_first_thread_has_no_robust_list(world):
     id, victim = world.set(1), world.victim
     victim(f"in_thread(lambda: (semop({id}, {HOLD}), time.sleep(600)))")
     eventually(lambda: world.observer(f"semctl({id}, GETVAL)") == 0)
     assert victim(f"libc.syscall({SYS_SET_ROBUST_LIST}, None, 24)") == 0
     world.machines.drill("cut", VICTIM)
     victim.kill_unseen()
-    assert not comes_true(lambda: ") Z " in Path(f"/proc/{victim.host_pid}/stat").read_text(), 20)
+    assert_end_awaits_its_undo(world, id)
 
 
 @pytest.mark.parametrize("saves", ["strict", "lazy"])
@@ -504,7 +510,7 @@ def test_an_end_after_a_change_on_a_slow_node_sets_the_last_pid(world, change):
     assert world.observer(f"last_pid({id})") == leaver.pid
 
 
-LATE_PID = pytest.mark.xfail(raises=AssertionError, reason="known issue: inexact-statistics")
+LATE_PID = pytest.mark.xfail(raises=AssertionError, reason="known issue: late-detach-sets-last-pid")
 
 
 @pytest.mark.parametrize("field", ["nattch", pytest.param("last_pid", marks=LATE_PID)])
@@ -517,14 +523,22 @@ def test_an_exec_that_is_not_held_goes_before_a_later_attach(world, field):
     assert seen == (0, 1 if field == "nattch" else world.observer.pid)
 
 
-@LATE_PID
-def test_an_unmapping_is_counted_before_its_thread_is_seen_to_stop(world):
+@pytest.mark.parametrize("call", ["shmdt", "munmap"])
+@pytest.mark.parametrize("is_held", [True, pytest.param(False, marks=LATE_PID)], ids=["held", "at once"])
+def test_an_unmapping_is_counted_before_its_thread_is_seen_to_stop(world, call, is_held):
+    """A stop can come between the kernel's munmap and the call that holds the thread."""
     id = world.segment()
     page = world.victim(f"libc.shmat({id}, None, 0)")
-    maps = Path(f"/proc/{world.victim.host_pid}/maps")
+    maps, sleep, place = (Path(f"/proc/{world.victim.host_pid}/{name}") for name in ("maps", "syscall", "wchan"))
+
+    def waits():
+        """In the ioctl that holds it, or at its bell if there was none."""
+        return sleep.read_text().startswith("16 ") or place.read_text() == "handle_userfault"
+
     with world.slow(seconds=0.5):
-        world.victim.begin(f"libc.munmap(ctypes.c_long({page}), 4096)")
-        eventually(lambda: f"{page:x}-" not in maps.read_text())
+        world.victim.begin(f"libc.{call}(ctypes.c_long({page}), 4096)")
+        eventually(lambda: f"{page:x}-" not in maps.read_text(), pause=0)
+        eventually(lambda: not is_held or waits() or select.select([world.victim.link], [], [], 0)[0])
         world.victim.stop()
         assert world.observer(f"shmat({id})") == 0
     assert world.observer(f"last_pid({id})") == world.observer.pid

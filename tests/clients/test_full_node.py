@@ -161,6 +161,7 @@ def test_no_pid_comes_back_before_linuxs_smallest_round():
         assert distinct_pids(cluster, 32768) == 32768
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: pids-come-back-soon")
-def test_no_pid_comes_back_soon_in_the_range_of_a_large_clusters_node(cluster):
-    assert distinct_pids(cluster, 2 * PIDS) == 2 * PIDS
+def test_half_of_the_smallest_range_goes_round(tmp_path):
+    (tmp_path / "config.toml").write_text(f"pids_per_node = {PIDS}\n")
+    with LocalCluster(1, ["--config", tmp_path / "config.toml"]) as cluster:
+        assert distinct_pids(cluster, 2 * PIDS) >= PIDS // 2 - 10  # a few are in use

@@ -99,14 +99,11 @@ def test_a_descriptor_that_came_across_an_exec_knows_of_the_end(cluster, entry):
             assert "No such process" in ask(shell)
 
 
-STALE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: proc-descriptor-stale")
-
-
 @pytest.mark.parametrize("read", [
     "os.readv(file, [bytearray(9)])",
     "os.preadv(file, [bytearray(9)], 0)",
     "libc.fgetc(ctypes.c_void_p(libc.fdopen(file, b'r')))",
-    pytest.param("os.dup2(file, 0), libc.getchar()", marks=STALE),
+    "os.dup2(file, 0), libc.getchar()",
 ], ids=["readv", "preadv", "fdopen", "stdin"])
 def test_every_way_to_read_a_descriptor_knows_of_the_end(cluster, read):
     with cluster.start(1, NAMED, **PIPES) as watched:
@@ -171,7 +168,6 @@ def test_commands_that_share_a_descriptor_share_its_offset(cluster, first):
         assert cluster.run(0, ["sh", "-c", script]).stdout.startswith("Umask:")
 
 
-@STALE
 @pytest.mark.parametrize("steps", [
     "other = os.dup(file); os.read(file, 5)",
     "os.read(file, 9); other = os.dup(file); os.lseek(file, 0, os.SEEK_SET); os.read(file, 5)",
@@ -182,7 +178,6 @@ def test_copies_of_a_descriptor_keep_one_offset(cluster, steps):
         assert cluster.run(0, ["/usr/bin/python3", "-c", script]).stdout == "10\n"
 
 
-@STALE
 def test_the_first_read_of_an_inherited_descriptor_is_fresh(cluster):
     with cluster.start(1, NAMED, **PIPES) as watched:
         script = f"exec 3</proc/{watched.stdout.readline().strip()}/comm; echo open; read line; head <&3; true"
@@ -190,6 +185,20 @@ def test_the_first_read_of_an_inherited_descriptor_is_fresh(cluster):
             shell.stdout.readline()
             ask(watched, "renamed")
             assert ask(shell) == "renamed"
+
+
+def test_a_reader_of_a_silent_nodes_process_can_be_killed(tmp_path):
+    (tmp_path / "patient.toml").write_text("lease_ms = 60000\n")
+    with LocalCluster(4, ["--config", tmp_path / "patient.toml"]) as own, own.start(3, NAMED, **PIPES) as watched:
+        script = f"$| = 1; open F, '/proc/{watched.stdout.readline().strip()}/comm' or die; print qq(open\\n); <STDIN>; alarm 1; sysread F, $_, 9"
+        with own.start(0, ["perl", "-e", script], **PIPES) as reader:
+            assert reader.stdout.readline() == "open\n"
+            own.drill("pause", 3)
+            try:
+                reader.communicate("\n", timeout=30)
+            finally:
+                own.drill("resume", 3)
+            assert reader.returncode == -signal.SIGALRM
 
 
 def test_kill_gives_esrch_when_the_targets_node_loses_its_programs():
@@ -233,8 +242,19 @@ class TestANodeWithNoPidsLeft:
         assert ask(parent, f"kill(9, {pid}) && wait && $?") == "9"
 
     @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: kill-hits-other-node")
-    def test_a_third_nodes_signal_for_a_shared_pid_is_refused(self, cluster, twins):
+    def test_a_third_nodes_signal_for_a_shared_pid_is_refused_at_once(self, cluster, twins):
         assert cluster.run(2, ["sh", "-c", f"kill {twins[0]}"], check=False).returncode != 0
+
+    def test_it_is_refused_once_the_node_has_noticed_and_until_its_process_ends(self, cluster, twins):
+        pid, bystander, parent = twins
+        # Its first look would have found the kernel's cursor there.
+        assert ask(parent, f"open F, '>/proc/sys/kernel/ns_last_pid'; 0 < syswrite F, {pid}") == "1"
+        harmless = ["perl", "-e", f"print kill('CONT', {pid}) ? 0 : 0 + $!"]
+        eventually(lambda: cluster.run(2, harmless).stdout == str(errno.EPERM))
+        assert "pids_per_node" in cluster.run(2, ["sh", "-c", f"kill {pid}"], check=False).stderr
+        assert ask(bystander, "alive") == "ok"
+        assert ask(parent, "close $in; wait") == str(pid)
+        eventually(lambda: cluster.run(2, harmless).stdout == "0")
 
 
 class TestPrivilegedPrograms:

@@ -18,6 +18,7 @@ IDLER = DYNAMIC.with_name("idler")
 KINDS, UNTIMED = 7, 5
 DATA = ["7"] * KINDS
 LIMITED = ["prlimit", f"--as={1 << 30}"]
+NO_VIEW = "has no read-only view"
 
 
 class Idler:
@@ -54,8 +55,9 @@ class Idler:
         return self.cluster.run(0, [self.tool, action, self.segment]).stdout.split()
 
 
-def check_idle_waits(cluster, program, *jail, **options):
-    idler = Idler(cluster, 2, program, *jail, **options)
+def disturb_idle_waits(cluster, program, *jail, **options):
+    """Returns how many pages their node has saved meanwhile, and their standard error."""
+    idler = Idler(cluster, 2, program, *jail, stderr=subprocess.PIPE, **options)
 
     def pages_saved():
         assert idler.ask("read") == DATA
@@ -65,8 +67,14 @@ def check_idle_waits(cluster, program, *jail, **options):
     idler.restart_in_every_way()
     after = pages_saved()
     assert idler.ask("free") == DATA
-    assert idler.runner.communicate()[0] == f"{KINDS}\n"
-    assert after == before
+    output, errors = idler.runner.communicate()
+    assert output == f"{KINDS}\n"
+    return after - before, errors
+
+
+def check_idle_waits(cluster, program, *jail, **options):
+    saved, errors = disturb_idle_waits(cluster, program, *jail, **options)
+    assert saved == 0 and NO_VIEW not in errors
 
 
 @pytest.mark.parametrize("jail", ["none", "chroot", "filter"])
@@ -75,9 +83,13 @@ def test_a_restarted_wait_puts_no_page_at_risk(cluster, tmp_path, linking, jail)
     check_idle_waits(cluster, f"{IDLER}{linking}", jail, cwd=tmp_path)
 
 
-@pytest.mark.parametrize("linking", ["", pytest.param("-static", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: futex-wait-loses-page"))])
-def test_nor_does_one_that_libc_would_begin_again(cluster, linking):
-    check_idle_waits(cluster, f"{IDLER}{linking}", "interrupt")
+def test_nor_does_one_that_libc_would_begin_again(cluster):
+    check_idle_waits(cluster, IDLER, "interrupt")
+
+
+def test_a_static_libc_that_begins_again_saves_only_the_pages_that_it_stores_to(cluster):
+    saved, errors = disturb_idle_waits(cluster, f"{IDLER}-static", "interrupt")
+    assert saved > 0 and NO_VIEW not in errors
 
 
 def test_nor_does_one_in_a_libc_that_is_far_from_the_shim(cluster, tmp_path):
@@ -125,6 +137,12 @@ def test_nor_does_one_in_an_older_glibc(cluster, tmp_path, version):
 @pytest.mark.parametrize("linking", ["", "-static"])
 def test_nor_does_one_with_no_address_space_to_spare(cluster, tmp_path, linking, jail):
     check_idle_waits(cluster, f"{IDLER}{linking}", jail, under=LIMITED, cwd=tmp_path)
+
+
+@pytest.mark.parametrize("linking", ["", "-static"])
+def test_a_wait_that_can_have_no_view_says_so_once(cluster, tmp_path, linking):
+    _, errors = disturb_idle_waits(cluster, f"{IDLER}{linking}", "filter", under=LIMITED, cwd=tmp_path)
+    assert errors.count(NO_VIEW) == 1
 
 
 @pytest.mark.parametrize("linking", ["", "-static"])

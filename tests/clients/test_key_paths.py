@@ -1,6 +1,7 @@
 """How ftok follows a path, and what it gives for a file that only another machine has."""
 
 import contextlib
+import errno
 import os
 import subprocess
 import sys
@@ -99,18 +100,66 @@ def test_polling_for_a_missing_file_earns_one_message(cluster, key):
     assert done.stderr.count("this machine lacks a file") == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: key-file-only-on-master")
-def test_a_file_that_only_another_machine_has_gives_a_key_before_that_one_asks(cluster, key):
+# careless PATH FLAGS...: a msgget with ftok's unchecked result, for each of the octal flags. Prints whether it succeeded.
+CARELESS = """#include <stdio.h>
+#include <stdlib.h>
+#include <sys/msg.h>
+#include <unistd.h>
+int main(int argc, char** argv) {
+  const key_t key = ftok(argv[1], 1);
+  ftok("/dev/shm/on-no-machine", 1);
+  if (chdir("/")) return 2;
+  for (int i = 2; i < argc; ++i) dprintf(1, "%d", msgget(key, strtol(argv[i], 0, 8)) >= 0);
+}"""
+
+
+@pytest.fixture(scope="module", params=["-pie", "-static"])
+def careless(request, tmp_path_factory):
+    program = tmp_path_factory.mktemp("careless") / "careless"
+    run_checked(["gcc", request.param, "-x", "c", "-", "-o", program], input=CARELESS)
+    return program
+
+
+@pytest.fixture
+def space(key):
+    """Of its own, so that it has nothing under the key -1."""
+    return os.environ | {"KEYSPAN_SPACE": f"space-{key}"}
+
+
+def test_the_key_of_a_failed_ftok_is_refused_if_another_machine_has_the_file(cluster, key, careless, space):
     cluster.run(0, ["touch", f"/dev/shm/early-{key}"])
-    assert has_key(cluster, 1, f"/dev/shm/early-{key}")
+    worker = ["env", "-C", "/dev/shm", careless, f"early-{key}"]
+    done = cluster.run(1, [*worker, 0, 1600], env=space, check=False)
+    assert (done.returncode, done.stdout) == (125, "0") and f"/dev/shm/early-{key}" in done.stderr
+    assert cluster.run(1, [*worker, 0], env=space).stdout == "0", "it has created nothing"
+    cluster.run(2, ["perl", "-e", "msgget(-1, 01600) // die"], env=space)
+    assert cluster.run(1, [*worker, 0], env=space, check=False).returncode == 125
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: ftok-finds-removed-file")
-def test_a_removed_file_has_no_key_though_another_machine_used_its_own(cluster, key):
+def test_processes_share_the_key_of_a_file_that_no_machine_has(cluster, key, careless, space):
+    for node, flags in (0, 3600), (1, 0), (2, 1600):
+        done = cluster.run(node, [careless, f"/dev/shm/never-{key}", flags], env=space)
+        assert (done.stdout, done.stderr) == ("1", "")
+
+
+def test_so_they_do_once_the_only_file_has_been_removed(cluster, key, careless, space):
+    path = f"/dev/shm/gone-{key}"
+    cluster.run(0, ["sh", "-ec", f"touch {path}; {careless} {path}; rm {path}"], env=space)
+    assert [cluster.run(node, [careless, path, flags], env=space).stdout for node, flags in ((1, 3600), (0, 0))] == ["1", "1"]
+
+
+def test_a_file_that_the_caller_makes_after_its_ftok_is_no_other_machines(cluster, key, space):
+    script = f"ftok($path = '/dev/shm/late-{key}', 1); open F, '>', $path; print defined msgget(-1, 01600)"
+    assert cluster.run(0, ["perl", "-MIPC::SysV=ftok", "-e", script], env=space).stdout == "1"
+
+
+def test_a_file_has_a_key_until_the_machine_that_has_it_removes_it(cluster, key):
     path = f"/dev/shm/left-{key}"
     cluster.run(0, ["touch", path])
-    has_key(cluster, 0, path)
+    assert has_key(cluster, 0, path)
     cluster.run(1, ["rm", "-f", path])
+    assert has_key(cluster, 1, path)
+    cluster.run(0, ["rm", path])
     assert not has_key(cluster, 1, path)
 
 
@@ -133,7 +182,7 @@ def test_each_very_long_path_has_one_key_on_all_machines(cluster, key, tmp_path,
     assert keys(1, "z y x") == first
 
 
-def test_a_very_long_path_that_cannot_be_read_earns_a_warning(cluster, key):
-    script = f"{descend(key)} chmod 0300, '..'; print defined ftok('.', 1)"
-    done = cluster.run(1, ["setpriv", "--reuid=61001", "--regid=61001", "--clear-groups", "perl", "-MIPC::SysV=ftok", "-e", script])
-    assert done.stdout == "1" and "other machines get another key" in done.stderr
+def test_a_very_long_path_that_cannot_be_read_gives_no_key(cluster, key):
+    script = f"$| = 1; {descend(key)} chmod 0300, '..'; ftok('.', 1) // print 0 + $!; msgget(-1, 01600)"
+    done = cluster.run(1, ["setpriv", "--reuid=61001", "--regid=61001", "--clear-groups", "perl", "-MIPC::SysV=ftok", "-e", script], check=False)
+    assert (done.stdout, done.returncode) == (str(errno.ENAMETOOLONG), 125) and "too long" in done.stderr

@@ -146,15 +146,6 @@ def test_a_path_that_one_machine_uses_has_its_files_key(cluster, key):
     assert set_of(cluster, 1, DYNAMIC, f"{folder}/a") != first == set_of(cluster, 1, DYNAMIC, f"{folder}/old")
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="known issue: renamed-file-shares-key")
-def test_a_renamed_file_and_its_successor_have_two_keys_on_a_path_that_two_machines_use(cluster, key):
-    folder = own_files(cluster, key, "a")
-    for node in (0, 1):
-        set_of(cluster, node, DYNAMIC, f"{folder}/a")
-    cluster.run(1, ["sh", "-ec", f"cd {folder}; mv a old; touch a"])
-    assert set_of(cluster, 1, DYNAMIC, f"{folder}/a") != set_of(cluster, 1, DYNAMIC, f"{folder}/old")
-
-
 @pytest.mark.parametrize("first, second", [("a", "old"), ("old", "a")])
 def test_a_renamed_file_and_its_successor_earn_a_warning(cluster, key, first, second):
     folder = own_files(cluster, key, "a")

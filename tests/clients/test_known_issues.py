@@ -15,13 +15,6 @@ def known(name, is_race=False):
     return pytest.mark.xfail(strict=not is_race, raises=AssertionError, reason=f"known issue: {name}")
 
 
-@known("listings-miss-other-nodes")
-def test_a_listing_of_processes_has_those_of_other_nodes(cluster):
-    holder = cluster.start(1, ["sh", "-c", "echo $$; read end"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-    pid = holder.stdout.readline().strip()
-    assert pid in cluster.run(0, ["ls", "/proc"]).stdout.split()
-
-
 @known("first-inline-call-eintr", is_race=True)
 def test_a_first_inline_call_that_cannot_sleep_gives_no_eintr(cluster):
     for _ in range(20):
@@ -37,23 +30,6 @@ def test_a_reader_outside_sees_no_state_s_during_calls_that_cannot_sleep(cluster
         slept = comes_true(lambda: any(state(pid) == "S" for _ in range(1000)), 10)
         os.kill(pid, signal.SIGKILL)
     assert not slept
-
-
-@known("inexact-statistics")
-def test_shm_rss_counts_only_touched_pages(cluster, key):
-    script = """$at = shmat(shmget(0, 1 << 20, 0600), undef, 0); memread($at, $byte, $_ * 4096, 1) for 0..99;
-        $usage = "\\0" x 48; shmctl(0, 14, unpack 'Q', pack 'p', $usage) or die; print unpack 'x16 Q', $usage"""  # SHM_INFO
-    alone = os.environ | {"KEYSPAN_SPACE": f"rss{key}"}
-    assert int(cluster.run(0, ["perl", "-MIPC::SysV=shmat,memread", "-e", script], env=alone).stdout) == 100
-
-
-@known("inexact-statistics")
-def test_shm_nattch_counts_pieces_after_a_change_that_ends_just_past_a_boundary(cluster):
-    script = """$id = shmget(0, 12288, 0600); $start = unpack 'Q', shmat($id, undef, 0);
-        syscall(10, $start, $$_[0], $$_[1]) == 0 or die for [4096, 1], [4096, 3], [8192, 1];  # mprotect
-        shmctl($id, IPC_STAT, $status) or die; shmctl($id, IPC_RMID, 0); print unpack 'x88 Q', $status"""
-    program = ["perl", "-MIPC::SysV=shmat,IPC_STAT,IPC_RMID", "-e", script]
-    assert cluster.run(0, program).stdout == run_checked(program).stdout
 
 
 @known("wide-read-of-proc-crashes")

@@ -12,7 +12,7 @@ from localcluster import BIN, LocalCluster, eventually
 from support import program_of
 
 DYNAMIC, STATIC = (BIN.parent / "tests/clients" / name for name in ["latecomer", "latecomer-static"])
-RAW = pytest.param(6, DYNAMIC, "raw", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: alarm-lost-in-page-wait"))
+SANDBOXED = pytest.param(7, DYNAMIC, "sandboxed", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: alarm-lost-in-page-wait"))
 
 
 @pytest.fixture(scope="module")
@@ -45,7 +45,7 @@ def signal_in(runner, pid, wait):
     os.kill(pid, signal.SIGUSR1)
 
 
-@pytest.mark.parametrize("key, program, way", [(1, DYNAMIC, "ops"), (2, DYNAMIC, "limit"), (3, STATIC, "ops"), (5, DYNAMIC, "threads"), RAW])
+@pytest.mark.parametrize("key, program, way", [(1, DYNAMIC, "ops"), (2, DYNAMIC, "limit"), (3, STATIC, "ops"), (5, DYNAMIC, "threads"), (6, DYNAMIC, "raw"), SANDBOXED])
 def test_while_an_arguments_page_is_fetched(cluster, key, program, way):
     cluster.run(1, [program, "fill", key])
     runner, pid = start(cluster, program, way, key)

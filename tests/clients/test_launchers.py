@@ -44,6 +44,10 @@ def test_programs_have_one_parent_only_if_one_process_started_them(cluster):
     assert len(siblings | {parent_of(cluster, 0), parent_of(cluster, 0)}) == 3
 
 
+def test_the_daemons_of_an_unknown_launcher_are_two_parents(cluster):
+    assert parent_of(cluster, 0, "OWN_RANK=0") != parent_of(cluster, 1, "OWN_RANK=1")
+
+
 @pytest.mark.parametrize("start", ["SLURM_JOB_ID=5 SLURM_STEP_ID={}", "SLURM_JOB_ID={} SLURM_STEP_ID=0", "PMIX_NAMESPACE=prterun@{}"])
 def test_the_daemons_of_one_parallel_start_are_one_parent(cluster, start):
     first, second = ({parent_of(cluster, rank, f"PMI_RANK={rank} {start.format(number)}") for rank in (0, 1)} for number in (1, 2))
@@ -61,9 +65,15 @@ def test_the_daemons_of_each_mpiexec_are_one_parent(cluster):
     assert len(first) == len(second) == 1 and first != second
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: one-parent-for-unnamed-starts")
-def test_two_starts_of_a_launcher_that_names_only_ranks_are_two_parents(cluster):
-    assert parent_of(cluster, 0, "PMI_RANK=0") != parent_of(cluster, 0, "PMI_RANK=0")
+@pytest.mark.parametrize("rank, start", [("PMI_RANK", "I_MPI_HYDRA_UUID"), ("OMPI_COMM_WORLD_RANK", "OMPI_MCA_ess_base_jobid"), ("PALS_RANKID", "PALS_APID"),
+                                         ("FLUX_TASK_RANK", "FLUX_JOB_ID"), ("PBS_TASKNUM", "PBS_JOBID"), ("LSF_PM_TASKID", "LSB_JOBID")])
+def test_two_starts_of_other_launchers_are_two_parents(cluster, rank, start):
+    first, second = ({parent_of(cluster, node, f"{rank}={node} {start}={number}") for node in (0, 1)} for number in (1, 2))
+    assert len(first) == len(second) == 1 and first != second
+
+
+def test_a_batch_systems_job_does_not_part_the_ranks_that_lack_its_variables(cluster):
+    assert parent_of(cluster, 0, "PMI_RANK=0 PBS_TASKNUM=1 PBS_JOBID=9") == parent_of(cluster, 1, "PMI_RANK=1")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: own-death-signal-never-comes")

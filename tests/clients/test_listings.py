@@ -134,7 +134,6 @@ def test_only_a_fatal_signal_ends_a_read_that_waits_for_a_silent_node(tmp_path):
         assert readers[2].stdout.read() == "9"
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: inexact-statistics")
 def test_shm_lpid_tells_apart_processes_that_share_their_memory_and_end_together(run):
     assert run(0, "sh", "-ec", "for _ in $(seq 50); do $0 together; done", BIN.parent / "tests/clients/sharer") == "last\n" * 50
 
@@ -152,3 +151,20 @@ def test_shm_nattch_counts_pieces_whose_protection_was_restored(run, changes):
         fork ? wait : count"""
     program = ["perl", "-MIPC::SysV=shmat,IPC_STAT,IPC_RMID", "-e", script, *changes.split()]
     assert run(0, *program) == run_checked(program).stdout
+
+
+def test_shm_nattch_is_no_lower_than_linuxs_after_overlapping_changes_and_ends_at_zero(run):
+    script = """$id = shmget(0, 12288, 0600); $start = unpack 'Q', $at = shmat($id, undef, 0);
+        sub count { shmctl($id, IPC_STAT, $status) or die; print unpack('x88 Q', $status), ' ' }
+        syscall(10, $start, $$_[0], $$_[1]) == 0 or die for [4096, 1], [4096, 3], [8192, 1];  # mprotect
+        count; shmdt $at; count; shmctl($id, IPC_RMID, 0)"""
+    program = ["perl", "-MIPC::SysV=shmat,shmdt,IPC_STAT,IPC_RMID", "-e", script]
+    (pieces, after), (linuxs, _) = (map(int, counts.split()) for counts in (run(0, *program), run_checked(program).stdout))
+    assert linuxs <= pieces <= 3 and after == 0
+
+
+def test_shm_rss_counts_every_touched_page_and_no_more_than_the_segment_has(cluster, key):
+    script = """$at = shmat(shmget(0, 1 << 20, 0600), undef, 0); memread($at, $byte, $_ * 4096, 1) for 0..99;
+        $usage = "\\0" x 48; shmctl(0, 14, unpack 'Q', pack 'p', $usage) or die; print unpack 'x16 Q', $usage"""  # SHM_INFO
+    alone = os.environ | {"KEYSPAN_SPACE": f"rss{key}"}
+    assert 100 <= int(cluster.run(0, ["perl", "-MIPC::SysV=shmat,memread", "-e", script], env=alone).stdout) <= 256

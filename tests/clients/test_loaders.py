@@ -42,7 +42,7 @@ def test_a_library_may_define_names_that_the_shim_has(cluster, tmp_path, library
 
 @pytest.mark.parametrize("names", [
     "wait send kill access flock system clone",
-    pytest.param("read write open stat", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: shim-takes-library-names")),
+    "read write open stat mmap",
 ], ids=["versioned", "plain"])
 @pytest.mark.parametrize("definition, use", [("int NAME = 7;", "NAME"), ("int NAME(void) { return 7; }", "NAME()")], ids=["variable", "function"])
 def test_a_library_keeps_what_it_calls_by_a_common_word(cluster, tmp_path, names, definition, use):
@@ -51,6 +51,24 @@ def test_a_library_keeps_what_it_calls_by_a_common_word(cluster, tmp_path, names
     run_checked(["gcc", "-fno-builtin", "-shared", "-fPIC", "-x", "c", "-", "-o", tmp_path / "library.so"], input=library)
     run_checked(["gcc", "-x", "c", "-", "-x", "none", tmp_path / "library.so", "-o", tmp_path / "user"], input="int use(void); int main(void) { return use(); }")
     assert cluster.run(0, [tmp_path / "user"], check=False, stdin=subprocess.DEVNULL).returncode == 7
+
+
+@pytest.mark.parametrize("linking", ["-pie", "-no-pie -fno-pic", "-Wl,-z,now"])
+def test_a_program_reaches_its_librarys_names_too(cluster, tmp_path, linking):
+    """Keyspan's own wrappers, such as that of open64, must not call them."""
+    library = "int stat[3] = {1, 2, 3}; int* last = stat + 2; double open(double x) { return 2 * x + *last; }"
+    program = "extern int stat[3]; double open(double); int open64(char*, int); int main(void) { return stat[1] + open(1) + (open64(\"/\", 0) > 2); }"
+    run_checked(["gcc", "-fno-builtin", "-shared", "-fPIC", "-x", "c", "-", "-o", tmp_path / "library.so"], input=library)
+    run_checked(["gcc", *linking.split(), "-x", "c", "-", "-x", "none", tmp_path / "library.so", "-o", tmp_path / "user"], input=program)
+    assert cluster.run(0, [tmp_path / "user"], check=False).returncode == run_checked([tmp_path / "user"], check=False).returncode == 8
+
+
+def test_a_librarys_wrapper_of_open_stays_behind_keyspans(cluster, tmp_path):
+    library = 'void* dlsym(void*, char*); int open(char* path, int flags) { return ((int (*)())dlsym((void*)-1, "open"))(path, flags); }'
+    run_checked(["gcc", "-shared", "-fPIC", "-x", "c", "-", "-o", tmp_path / "library.so"], input=library)
+    run_checked(["gcc", "-x", "c", "-", "-x", "none", tmp_path / "library.so", "-o", tmp_path / "user"], input="int open(char*, int); int main(int n, char** words) { return open(words[1], 0) < 0; }")
+    with cluster.start(1, ["sh", "-c", "echo $$; read line"], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        cluster.run(0, [tmp_path / "user", f"/proc/{int(process.stdout.readline())}/stat"])
 
 
 def test_a_deeply_bound_plugin_that_a_constructor_opens_keeps_its_own_send(cluster, tmp_path):
@@ -135,6 +153,21 @@ int main(void) {
     for (volatile int spins = 0; spins < 20000; ++spins) {}
     if (semctl(set, 0, GETVAL) != 0) return 1;
   }
+}"""
+    run_checked(["gcc", "-fsanitize=thread", "-x", "c", "-", "-o", tmp_path / "sanitized"], input=source)
+    cluster.run(0, ["env", "TSAN_OPTIONS=report_bugs=0", "setarch", "-R", tmp_path / "sanitized"], timeout=20)
+
+
+def test_a_sanitizer_does_not_put_off_a_one_shot_handler_that_it_never_sees_on_linux(cluster, tmp_path):
+    source = """#define _GNU_SOURCE
+#include <signal.h>
+#include <unistd.h>
+volatile int handled;
+void note(int signal) { handled = 1; }
+int main(void) {
+  sysv_signal(SIGALRM, note), ualarm(10000, 0);
+  while (!handled) {}
+  return sysv_signal(SIGALRM, SIG_IGN) != SIG_DFL;
 }"""
     run_checked(["gcc", "-fsanitize=thread", "-x", "c", "-", "-o", tmp_path / "sanitized"], input=source)
     cluster.run(0, ["env", "TSAN_OPTIONS=report_bugs=0", "setarch", "-R", tmp_path / "sanitized"], timeout=20)

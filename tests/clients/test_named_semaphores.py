@@ -235,12 +235,41 @@ def test_one_of_racing_unlinks_succeeds(cluster, name):
     assert [sorted(results) for results in zip(*resume(*racers))] == [["0"] + ["ENOENT"] * 5] * len(names)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="known issue: unlink-beats-creation")
 def test_no_more_unlinks_succeed_than_creations(cluster, name):
     creator = paused(cluster, 0, ["umask:0"], [f"open:{name}:cx:0600:0"] * 40)
     removers = [paused(cluster, node, ["umask:0"], [f"unlink:{name}"] * 1000) for node in (1, 2)]
     created, *removed = (results.count("0") for results in resume(creator, *removers))
     assert sum(removed) + answers(cluster, 1, f"unlink:{name}").count("0") == created
+
+
+# Until its input ends, it opens, unlinks and closes a semaphore. Prints how many unlinks succeeded.
+SPENDER = """#include <poll.h>
+#include <semaphore.h>
+#include <stdio.h>
+#include <sys/shm.h>
+int main(int argc, char** argv) {
+  int unlinked = 0;
+  if (argc > 2) shmat(0, 0, 0);
+  dprintf(1, "\\n");
+  while (poll(&(struct pollfd){0, POLLIN}, 1, 0) == 0) {
+    sem_t* semaphore = sem_open(argv[1], 0);
+    if (semaphore != SEM_FAILED) unlinked += sem_unlink(argv[1]) == 0, sem_close(semaphore);
+  }
+  printf("%d", unlinked);
+}"""
+
+
+def test_a_slow_creator_whose_semaphore_was_spent_does_not_create_it_again(name, tmp_path):
+    run_checked(["gcc", "-x", "c", "-", "-o", tmp_path / "spender"], input=SPENDER)
+    with LocalCluster(8) as cluster:
+        spender = cluster.start(1, [tmp_path / "spender", name], **PIPES)
+        spender.stdout.readline()
+        slow = paused(cluster, 7, ["umask:0"], [f"open:{name}:cx:0600:1"] * 8)
+        with Weather(cluster, "--delay-ms", 50, source=cluster.ask_agent(0, "status")["nodes"][7]["address"].partition(":")[0]):
+            results, errors = slow.communicate("\n", timeout=120)
+        unlinked = int(spender.communicate(timeout=120)[0]) + answers(cluster, 1, f"unlink:{name}").count("0")
+        assert unlinked == results.split()[1:].count("0") + results.count("EIO")
+        assert errors.count("its value is lost") == results.count("EIO")
 
 
 def test_the_winner_of_a_race_to_create_owns_the_semaphore(name):
@@ -465,13 +494,13 @@ def test_a_lock_in_a_mapped_file_is_refused_with_a_segment_of_another_node(clust
 
 @pytest.mark.parametrize("program", [USER, STATIC], ids=["dynamic", "static"])
 @pytest.mark.parametrize("lock", ["flock", "lockf", "fcntl"])
-@pytest.mark.parametrize("contents, second", [("", "ENOLCK"), ("data", "0")])
-def test_a_local_files_lock_is_never_silent_beside_such_a_segment(cluster, key, tmp_path, program, lock, contents, second):
+@pytest.mark.parametrize("contents", ["", "data"])
+def test_a_local_files_lock_is_never_silent_beside_such_a_segment(cluster, key, tmp_path, program, lock, contents):
     (tmp_path / "file").write_text(contents)
     actions = [f"file:{tmp_path}/file", lock, f"attach:{key}", lock]
     assert answers(cluster, 0, *actions, program=program) == ["0"] * 4
     done = cluster.run(1, [program, *actions])
-    assert done.stdout.split() == ["0", "0", "0", second] and "That lock cannot guard the segment" in done.stderr
+    assert done.stdout.split() == ["0"] * 4 and "That lock cannot guard the segment" in done.stderr
     assert answers(cluster, 1, "KEYSPAN_LOCKS=local", program, *actions, program="env") == ["0"] * 4
 
 
@@ -479,12 +508,6 @@ def test_a_local_files_lock_is_never_silent_beside_such_a_segment(cluster, key, 
 def test_a_lock_on_bytes_that_are_yet_to_be_written_is_granted(cluster, key, tmp_path, program):
     answers(cluster, 0, f"attach:{key}")
     assert cluster.run(1, [program, f"attach:{key}", f"file:{tmp_path}/file", *["range"] * 3]).stdout.split() == ["0"] * 5
-
-
-def test_a_lock_is_refused_until_the_segment_is_removed(cluster, key, tmp_path):
-    answers(cluster, 0, f"attach:{key}")
-    done = cluster.run(1, [USER, f"attach:{key}", "detach", f"file:{tmp_path}/file", "flock", "flock", f"remove:{key}", "flock"])
-    assert done.stdout.split() == ["0"] * 4 + ["ENOLCK", "0", "0"]
 
 
 @pytest.mark.parametrize("program", [USER, STATIC], ids=["dynamic", "static"])
@@ -503,10 +526,10 @@ def test_locks_that_are_tried_in_turn_earn_it_too(cluster, key, tmp_path, files)
     assert "That lock cannot guard the segment" in cluster.run(1, [USER, f"attach:{key}", *turn, *turn]).stderr
 
 
-def test_empty_files_that_are_locked_in_turn_are_refused_too(cluster, key, tmp_path):
-    answers(cluster, 0, f"attach:{key}")
-    turn = [f"file:{tmp_path}/a", "flock", f"file:{tmp_path}/b", "flock"]
-    assert cluster.run(1, [USER, f"attach:{key}", *turn, *turn]).stdout.split()[2::2] == ["0", "0", "ENOLCK", "ENOLCK"]
+def test_empty_files_that_are_locked_in_turn_are_refused_if_they_are_split(cluster, key):
+    turn = [f"file:/dev/shm/{key}a", "flock", f"file:/dev/shm/{key}b", "flock"]
+    runs = [cluster.run(node, [USER, f"attach:{key}", "detach", *turn, *turn], check=False) for node in (0, 1, 0)]
+    assert [(run.returncode, len(run.stdout.split())) for run in runs] == [(0, 10), (0, 10), (125, 7)]
 
 
 def test_a_lock_that_is_tried_once_earns_none(cluster, key, tmp_path):
@@ -514,27 +537,29 @@ def test_a_lock_that_is_tried_once_earns_none(cluster, key, tmp_path):
     assert answers(cluster, 1, f"attach:{key}", f"file:{tmp_path}/file", "try-flock") == ["0"] * 3
 
 
-@pytest.mark.parametrize("program, lock", [
-    (STATIC, "mutex"),
-    pytest.param(USER, "spin", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: file-lock-splits")),
-], ids=["static", "hand-made"])
-def test_a_lock_that_is_made_unseen_in_a_mapped_file_is_not_silent(cluster, key, tmp_path, program, lock):
+def test_a_static_programs_lock_in_a_mapped_file_is_not_silent(cluster, key, tmp_path):
     (tmp_path / "file").write_bytes(bytes(4096))
     answers(cluster, 0, f"attach:{key}")
-    assert "cannot guard the segment" in cluster.run(1, [program, f"attach:{key}", f"file:{tmp_path}/file", lock]).stderr
+    assert "cannot guard the segment" in cluster.run(1, [STATIC, f"attach:{key}", f"file:{tmp_path}/file", "mutex"]).stderr
 
 
 @pytest.mark.parametrize("order", [1, -1], ids=["segment first", "file first"])
-def test_two_machines_that_map_one_path_beside_one_segment_earn_a_message(cluster, key, tmp_path, order):
-    def errors(node, path, *variables):
-        cluster.run(node, ["truncate", "--size=4096", path])
-        return cluster.run(node, ["env", *variables, USER, *[f"attach:{key}", f"file:{path}"][::order], "spin"]).stderr
+@pytest.mark.parametrize("size, status, words", [(4096, 125, "refused: this program shares"), (8192, 0, "cannot guard the segment")])
+def test_two_machines_that_map_one_path_beside_one_segment_are_told(cluster, key, tmp_path, order, size, status, words):
+    """A large file may be a cache, so it is not refused."""
+
+    def outcome(node, path, *variables):
+        cluster.run(node, ["truncate", f"--size={size}", path])
+        done = cluster.run(node, ["env", *variables, USER, *[f"attach:{key}", f"file:{path}"][::order], "spin"], check=False)
+        return done.returncode, done.stderr
 
     for node in (0, 1):
-        assert errors(node, f"/dev/shm/own-{key}-{node}") == errors(node, tmp_path / "common") == ""
-    assert errors(1, f"/dev/shm/{key}") == errors(1, f"/dev/shm/{key}") == ""
-    assert errors(0, f"/dev/shm/{key}").count("cannot guard the segment") == 1
-    assert errors(0, f"/dev/shm/{key}", "KEYSPAN_LOCKS=local") == ""
+        assert outcome(node, f"/dev/shm/own-{key}-{node}") == outcome(node, tmp_path / "common") == (0, "")
+    assert outcome(1, f"/dev/shm/{key}") == outcome(1, f"/dev/shm/{key}") == (0, "")
+    assert "cannot guard the segment" in outcome(0, f"/dev/shm/{key}")[1]
+    ended, errors = outcome(1, f"/dev/shm/{key}")
+    assert (ended, errors.count(words)) == (status, 1)
+    assert outcome(0, f"/dev/shm/{key}", "KEYSPAN_LOCKS=local") == (0, "")
 
 
 def test_a_library_may_map_one_path_on_every_machine(cluster, key):
@@ -719,7 +744,7 @@ def test_a_restored_segment_is_its_makers_unless_that_machine_is_gone(key, name,
         cluster.keyspan("space", "snapshot", "default", tmp_path)
         cluster.run(0, ["ipcrm", "--all"])
         cluster.keyspan("space", "restore", tmp_path)
-        assert REFUSAL in cluster.run(1, [USER, *actions], check=False).stderr
+        assert REFUSAL in cluster.run(1, [USER, f"attach:{key}", f"memory:{name}1", "mutex"], check=False).stderr
         assert answers(cluster, 2, *actions) == ["0"] * 3
     with LocalCluster(nodes=1) as cluster:
         cluster.keyspan("space", "restore", tmp_path)

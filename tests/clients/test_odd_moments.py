@@ -15,9 +15,12 @@ USER = r"""#define _GNU_SOURCE
 #include <stdlib.h>
 #include <sys/fsuid.h>
 #include <sys/prctl.h>
+#include <sys/ptrace.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
+#include <sys/user.h>
 #include <sys/wait.h>
 #include <unistd.h>
 #include <x86intrin.h>
@@ -85,11 +88,28 @@ void a_named_semaphore_has_a_files_rights(void) {
   keep_only(CAP_FOWNER);
   CHECK(!opens() && sem_unlink(name) == 0);
 }
+// recvmsg gives 0 if the answer and the hang-up both come just after the kernel has found the queue empty.
+void a_first_call_hears_the_hang_up_before_the_answer(void) {
+  const pid_t child = fork();
+  if (child == 0) ptrace(PTRACE_TRACEME, 0, 0, 0), raise(SIGSTOP), _exit(semget(IPC_PRIVATE, 1, 0600) < 0);
+  int status, is_new = 0, ends = 0;
+  for (; waitpid(child, &status, 0) == child && WIFSTOPPED(status); ptrace(PTRACE_SYSCALL, child, 0, 0)) {
+    struct user_regs_struct call;
+    ptrace(PTRACE_GETREGS, child, 0, &call);
+    is_new |= call.orig_rax == SYS_connect;
+    if (!is_new || call.orig_rax != SYS_recvmsg) continue;
+    ptrace(PTRACE_POKEDATA, child, &((struct msghdr*)call.rsi)->msg_controllen, 0);
+    call.orig_rax = -1, call.rax = 0, is_new = 0, ++ends;
+    ptrace(PTRACE_SETREGS, child, 0, &call);
+  }
+  CHECK(status == 0 && (ends > 0 || !getenv("LD_PRELOAD")));
+}
 int main(int argc, char** argv) { name = argv[1], CASE(), _exit(0); }"""
 
 
 @pytest.mark.parametrize("case", ["a_handler_forks_at_each_instruction_of_a_call", "a_child_opens_a_semaphore_though_a_thread_was_in_the_loader",
-                                  "shmdt_leaves_a_named_semaphore_alone", "a_named_semaphore_has_a_files_rights"])
+                                  "shmdt_leaves_a_named_semaphore_alone", "a_named_semaphore_has_a_files_rights",
+                                  "a_first_call_hears_the_hang_up_before_the_answer"])
 def test_as_on_linux(cluster, tmp_path, key, case):
     run_checked(["gcc", f"-DCASE={case}", "-mno-red-zone", "-x", "c", "-", "-o", tmp_path / "user"], input=USER)
     with BareKernel() as kernel:

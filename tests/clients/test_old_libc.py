@@ -72,7 +72,7 @@ def test_the_conformance_suite(tmp_path):
     # With this glibc, these fail on the bare kernel too.
     left_out = ["from_libc.dlopen_expands_the_callers_origin", "works_or_refused.a_thread_is_born_with_its_own_undo_list"]
     done = run_checked([suite / "on_cluster.sh", program, *(f"--except={case}" for case in left_out)], check=False, timeout=800)
-    assert done.returncode == 0, re.findall("FAIL.*", done.stdout) or done.stderr
+    assert done.returncode == 0, "\n".join([*re.findall("FAIL.*", done.stdout), done.stderr])
 
 
 def test_a_timed_wait_on_a_condition_of_an_older_glibc_takes_a_late_signal(cluster, tmp_path):

@@ -22,7 +22,8 @@ def start(cluster, key, tmp_path):
     def start_one(node, action, route=None, program=PINNER):
         command = [program, action, key]
         if route:
-            command = with_fuse("fuse", program, f"{program} {action} {key} {route} fuse/file")
+            # Otherwise a release would first wait for the file's server, and never come to the pin.
+            command = with_fuse("fuse", program, f"KEYSPAN_FILES=cached {program} {action} {key} {route} fuse/file")
         started.append(cluster.start(node, command, cwd=tmp_path, stderr=subprocess.PIPE, **PIPES))
         return started[-1]
 
@@ -110,6 +111,17 @@ def test_another_node_waits_for_the_data_and_the_holder_is_told(start, hold, rou
     gate.unlink()
     assert line_of(holder.stdout) == "right\n"
     assert line_of(taker.stdout) == "ELF\n"
+
+
+def test_so_does_a_reader_of_its_own_node_whose_mapping_is_private(cluster, key, hold):
+    """A driver could copy the page from that mapping before the data had come."""
+    holder, gate = hold("once", "aio")
+    script = f"memread(shmat(shmget({key}, 0, 0), undef, 010000), $text, 1, 3); print $text"
+    reader = cluster.start(0, ["perl", "-MIPC::SysV=shmat,memread", "-e", script], stdout=subprocess.PIPE)
+    eventually(lambda: reader.poll() is not None or select.select([holder.stderr], [], [], 0)[0])
+    gate.unlink()
+    assert reader.communicate(timeout=60)[0] == "ELF"
+    assert "is pinned" in line_of(holder.stderr)
 
 
 def test_a_writer_waits_for_a_transfer_out_of_a_read_copy(start, hold):

@@ -222,6 +222,39 @@ def test_an_alarm_ends_the_wait_for_a_file_lock_while_the_agent_is_silent(patien
         assert runner.communicate(timeout=10)[0].split() == ["0", "0", "EINTR"]
 
 
+LOCKER = """
+import ctypes, os, signal, sys
+libc = ctypes.CDLL(None)
+libc.shmat(libc.shmget(int(sys.argv[1]), 0, 0), None, 0)
+libc.flock(os.open("/dev/shm/first", os.O_CREAT), 2)
+libc.mount(b"new", b"/mnt", b"tmpfs", 0, None)
+second = os.open("/mnt/second", os.O_CREAT)
+signal.signal(signal.SIGALRM, lambda *_: None)
+input("ready\\n")
+signal.alarm(1)
+print(libc.flock(second, 2))
+"""
+
+
+def test_so_it_does_after_the_message_about_file_locks(key, tmp_path):
+    """The second file is on a mount that the agent has not been asked about."""
+    (tmp_path / "settings.toml").write_text("lease_ms = 60000\n")
+    with LocalCluster(nodes=3, up_options=["--config", tmp_path / "settings.toml"]) as cluster:
+        cluster.run(1, ["perl", "-e", f"shmget({key}, 8, 01600)"])
+        pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        runner = cluster.start(0, ["unshare", "--mount", "/usr/bin/python3", "-uc", LOCKER, key], **pipes)
+        assert runner.stdout.readline() == "ready\n" and "That lock cannot guard" in runner.stderr.readline()
+        with open(f"/proc/{program_of(runner)}/root/mnt/second") as held:
+            fcntl.flock(held, fcntl.LOCK_EX)
+            cluster.drill("pause", 0)
+            try:
+                print(file=runner.stdin, flush=True)
+                time.sleep(1.5)
+            finally:
+                cluster.drill("resume", 0)
+            assert runner.communicate(timeout=10)[0].split() == ["-1"]
+
+
 def tracer_of(program):
     """It holds a pidfd of its run's first program."""
     for name in Path("/proc").glob("[0-9]*/comm"):

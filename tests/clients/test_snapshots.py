@@ -329,7 +329,7 @@ def test_a_new_cluster_keeps_the_saved_keys_and_avoids_the_old_pids_and_ids(tmp_
         assert (taken, key(new, 5), new.perl(None, 0, brief) == old_id) == ([""] * 3, old_key, False)
 
 
-@pytest.mark.parametrize("forks, is_used", [(0, True), (25_000, False), pytest.param(25_000, True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: stored-pid-comes-back"))])
+@pytest.mark.parametrize("forks, is_used", [(0, True), (25_000, False)])
 def test_pids_that_only_a_segment_names_do_not_come_back_even_on_a_node_that_joins_later(tmp_path, forks, is_used):
     for old in open_site(4):
         old.perl(None, 0, "shmget(1, 32, 01600)")

@@ -236,10 +236,10 @@ def test_a_caller_of_many_queues_takes_no_other_spaces_quota(wide_site):
 
 @pytest.mark.parametrize(
     "quota_comes",
-    ["first", pytest.param("late", marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: queue-outgrows-its-nodes"))],
+    ["first", "raised", pytest.param("late", marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: queue-outgrows-its-nodes"))],
 )
 def test_a_caller_of_many_queues_can_fill_its_quota(wide_site, quota_comes):
-    reserve(wide_site, "create", "queues", "190M" if quota_comes == "first" else "none")
+    reserve(wide_site, "create", "queues", {"first": "190M", "raised": "12M", "late": "none"}[quota_comes])
     wide_site.perl("queues", 0, POLL_QUEUES)
     reserve(wide_site, "set", "queues", "190M")
     assert wide_site.perl("queues", 0, FILL_QUEUES) == "192"

@@ -3,14 +3,14 @@
 import pytest
 from localcluster import eventually, run_checked
 from support import configured
-from test_ends import VICTIM, world  # noqa: F401 (a fixture)
+from test_ends import NO_RELIEF, VICTIM, world  # noqa: F401 (a fixture)
 from weather import inside
 
 
 @pytest.fixture
 def machines(tmp_path):
     """At rest, since a move of shards needs TCP, and calls wait for it."""
-    with configured(tmp_path, 4, "lease_ms = 10000\n") as cluster:
+    with configured(tmp_path, 4, NO_RELIEF + "lease_ms = 10000\n") as cluster:
 
         def at_rest(node):
             status = cluster.ask_agent(node, "status")

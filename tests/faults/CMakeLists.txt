@@ -14,9 +14,9 @@ endforeach()
 set_tests_properties(faults.aggregators_and_their_crowded_node_fail PROPERTIES
   PROCESSORS 16 SKIP_REGULAR_EXPRESSION "1 skipped in")
 
+add_executable(faults-weather weather.cpp ${PROJECT_SOURCE_DIR}/src/host/cli/weather.cpp)
+target_link_libraries(faults-weather PRIVATE ks_admin)
+
 # Neither includes or links Keyspan's own code.
-find_package(CLI11 REQUIRED)
-add_executable(faults-weather weather.cpp)
-target_link_libraries(faults-weather PRIVATE CLI11::CLI11)
 add_executable(faults-sweeper sweeper.cpp)
 add_executable(faults-patterns patterns.cpp)

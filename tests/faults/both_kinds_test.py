@@ -1,18 +1,20 @@
-"""A node crashes while one process uses a strict segment and a lazy one."""
+"""A node crashes while one process uses a strict segment and two lazy ones."""
 
 import subprocess
 
+from exposure_test import lost_pages
 from loss_test import python
 from recording import is_whole, status_from, wait_for
 
-STRICT, LAZY = 8, 9
-GRID, RECORD, STEPS = 64, 200, 30
+STRICT, LAZY, DETACHED = 8, 9, 10
+GRID, STEPS = 64, 30
 
 ATTACH = "def segment(key): return libc.shmat(libc.shmget(key, 1 << 20, 0o1600), None, 0)\n"
 
-# Each step is under a SEM_UNDO lock. After the last it goes on rewriting the lazy grid alone.
+# Each step is under a SEM_UNDO lock. It then detaches one lazy segment, and writes the others again.
+# A detach is a release too, so the strict segment's last writes come after it.
 WRITER = f"""{ATTACH}
-strict, lazy = segment({STRICT}), segment({LAZY})
+strict, lazy, kept = segment({STRICT}), segment({LAZY}), segment({DETACHED})
 lock = libc.semget(0, 1, 0o600)
 def change(amount): assert libc.semop(lock, (ctypes.c_short * 3)(0, amount, 0x1000), 1) == 0
 change(1)
@@ -20,19 +22,21 @@ for step in range(1, {STEPS} + 1):
     change(-1)
     for page in range({GRID}):
         strict[page * 512] = lazy[page * 512] = step
-    lazy[({RECORD} + step) * 512] = step
+    kept[step * 512] = step
     change(1)
-lazy[0] = 0
+assert libc.shmdt(kept) == 0
+for page in range({GRID}):
+    strict[page * 512] = lazy[page * 512] = {STEPS} + 1
+change(-1)
+change(1)
 print("written", flush=True)
-while True:
-    for page in range({GRID}):
-        lazy[page * 512] += 1
+libc.pause()
 """
 
 READER = f"""{ATTACH}
-strict, lazy = segment({STRICT}), segment({LAZY})
-assert all(strict[page * 512] == {STEPS} for page in range({GRID}))
-assert all(lazy[({RECORD} + step) * 512] == step for step in range(1, {STEPS} + 1))
+strict, kept = segment({STRICT}), segment({DETACHED})
+assert all(strict[page * 512] == {STEPS} + 1 for page in range({GRID}))
+assert all(kept[step * 512] == step for step in range(1, {STEPS} + 1))
 """
 
 
@@ -45,3 +49,4 @@ def test_a_crash_loses_nothing_of_the_strict_segment(make_cluster):
     wait_for("the expulsion", lambda: is_whole(cluster, [0, 1, 2]))
     assert {run["key"] for run in status_from(cluster, 0)["pages"]["lost"]} == {LAZY}
     cluster.run(0, python(READER))
+    assert set(range(GRID)) <= lost_pages(cluster)

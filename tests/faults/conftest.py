@@ -14,10 +14,12 @@ LOAD = float(os.environ.get("KEYSPAN_FAULT_LOAD", "0.02"))
 PAGE_LOAD = float(os.environ.get("KEYSPAN_FAULT_PAGE_LOAD", max(LOAD, 0.15)))
 SAVE_MS = int(os.environ.get("KEYSPAN_FAULT_SAVE_MS", "3000"))  # 200 on a machine with cores to spare
 WEATHER = os.environ.get("KEYSPAN_FAULT_WEATHER", "").split()  # options of faults-weather
+HELPERS = "KEYSPAN_FAULT_HELPERS" in os.environ
 SETS = max(24, round(2000 * min(LOAD, 1)) // 2)
 PAGE_SPACING = 5  # as in the recorder
 NO_STRICT_SAVES = "[pages]\nstrict_saves = false\n"
 ALL_DEFAULTS = "# No setting, not even the wait for a lost page.\n"
+FORCED_HELPERS = "force_helpers = true\n"
 both_policies = pytest.mark.parametrize("config", ["", NO_STRICT_SAVES], ids=["strict", "not_strict"])
 
 
@@ -153,6 +155,8 @@ def make_cluster(request, tmp_path):
         if config != ALL_DEFAULTS and "lost_wait_ms" not in config:
             # A short wait, so that accesses both outlast some losses and end in SIGBUS.
             config += ("" if "[pages]" in config else "\n[pages]\n") + "lost_wait_ms = 1000\n"
+        if HELPERS and FORCED_HELPERS not in config:
+            config = FORCED_HELPERS + config
         (tmp_path / "config.toml").write_text(config)
         clusters.append(stack.enter_context(kind(nodes, ["--config", tmp_path / "config.toml"])))
         if WEATHER:

@@ -5,7 +5,7 @@ import signal
 import subprocess
 
 import pytest
-from conftest import ALL_DEFAULTS, SAVE_MS, both_policies
+from conftest import ALL_DEFAULTS, NO_STRICT_SAVES, SAVE_MS, both_policies
 from localcluster import stop
 from loss_test import python
 from recording import ask, is_whole, members, status_from, wait_for
@@ -56,25 +56,29 @@ def crash_a_writer(cluster, tmp_path, stride, pause, writes):
 
 
 # A sweep passes the pages in its small gaps too, but not those between its rows.
-@both_policies
 @pytest.mark.parametrize(
     "stride, passed, writes", [(1, 1, 100), (1, 1, 8000), (3, 3, 100), (16, 1, 100)], ids=["short", "long", "gaps", "rows"]
 )
-def test_a_sweep_loses_no_more_ahead_than_it_has_passed(make_cluster, tmp_path, config, stride, passed, writes):
-    times, lost = crash_a_writer(make_cluster(4, config), tmp_path, stride, 0.1 / writes, writes)
+def test_a_sweep_loses_no_more_ahead_than_it_has_passed(make_cluster, tmp_path, stride, passed, writes):
+    times, lost = crash_a_writer(make_cluster(4, ""), tmp_path, stride, 0.1 / writes, writes)
     ahead = [page for page in lost if page > len(times) * stride]  # beyond the write in flight
     print(f"{len(times)} pages written, {len(lost)} lost, {len(ahead)} of them ahead")
     assert len(ahead) <= min((len(times) + 1) * passed, MOST_AHEAD)
 
 
-@both_policies
-def test_a_page_that_was_left_alone_is_not_lost(make_cluster, tmp_path, config):
+def test_a_page_that_was_left_alone_is_not_lost(make_cluster, tmp_path):
     stride, pause = 7, 0.02
     writes = round((SAVE_MS / 1000 + 1) / pause)
-    times, lost = crash_a_writer(make_cluster(4, config), tmp_path, stride, pause, writes)
+    times, lost = crash_a_writer(make_cluster(4, ""), tmp_path, stride, pause, writes)
     ages_ms = [(times[-1] - at) / 1e6 for i, at in enumerate(times) if i * stride in lost]
     print(f"the oldest lost write was {max(ages_ms, default=0):.0f} ms before the last")
     assert max(ages_ms, default=0) < SAVE_MS
+
+
+def test_a_lazy_page_that_was_left_alone_is_lost_and_never_stale(make_cluster, tmp_path):
+    stride, pause = 7, 0.02
+    times, lost = crash_a_writer(make_cluster(4, NO_STRICT_SAVES), tmp_path, stride, pause, 50)
+    assert lost >= set(range(0, len(times) * stride, stride))
 
 
 # Its pages keep changing, and are too few to be saved behind a sweep. So the release has them all to save, which

@@ -1,12 +1,14 @@
 """A receiver takes no message that it cannot store in its segment."""
 
 import errno
+import os
+import signal
 import subprocess
 
 import pytest
 from loss_test import BUSY, lose_busy_page, python
 from recording import ask, is_whole, members, run_checked, status_from, wait_for
-from weather import inside
+from weather import Weather, inside
 
 QUEUES = "for key in range(100, 140): libc.msgget(key, 0o1600)"
 RECEIVE = """
@@ -176,3 +178,52 @@ def test_workers_that_release_lose_no_message_on_a_node_with_no_tcp(make_cluster
     received = "".join(worker.communicate(timeout=60)[0] for worker in workers)
     left = cluster.run(0, python(f"while libc.msgrcv({queue}, ctypes.create_string_buffer(8008), 8000, 0, {NOWAIT}) > 0: print()")).stdout
     assert len(received + left) == count
+
+
+SIGNALLED = """
+import os, signal
+signal.signal(signal.SIGUSR1, lambda *_: None)
+inbox = ctypes.byref(attach().contents, {offset})
+print(os.getpid(), flush=True)
+print(libc.msgrcv(libc.msgget(100, 0), inbox, 8, 0, 0), flush=True)
+sys.stdin.read()
+"""
+MASTER = """
+import os, signal
+attach()[100], queue = 1, libc.msgget(100, 0)
+for _ in {pids}: assert libc.msgsnd(queue, (1).to_bytes(16, 'little'), 8, 0) == 0
+os.kill({pids}[-1], signal.SIGUSR1)
+assert libc.msgctl(queue, 0, None) == 0
+"""
+
+
+@pytest.mark.parametrize("count", [1, 6])
+def test_a_signal_takes_no_message_back_while_its_page_comes(make_cluster, count):
+    cluster = make_cluster(nodes=4)
+    cluster.run(0, python("attach(0o1000), libc.msgget(100, 0o1600)"))
+    workers, pids = [], []
+    for i in range(count):
+        workers.append(cluster.start(1 + i % 2, python(SIGNALLED.format(offset=16 * i)), stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+        pids.append(int(workers[-1].stdout.readline()))
+        wait_for("its sleep", lambda: sum(len(each.get("sleepers", [])) for each in ask(cluster, 0, "objects")["objects"]) == len(workers))
+    with Weather(cluster, "--delay-ms", 5):
+        cluster.run(0, python(MASTER.format(pids=pids)))
+        assert [worker.stdout.readline() for worker in workers] == ["8\n"] * count
+    assert [worker.communicate()[0] for worker in workers] == [""] * count
+
+
+def test_a_receive_that_fails_puts_no_page_at_risk(make_cluster):
+    cluster = make_cluster(nodes=4, config="[pages]\nlost_wait_ms = 500")
+    key = queue_apart_from(cluster, 3)
+    lose_busy_page(cluster)
+    cluster.run(0, python(f"attach()[{BUSY - 100}] = 42"))
+    send(cluster, key)
+    agent = status_from(cluster, 3)["agent_pid"]
+    program = python(RECEIVE.format(offset=LOST - 32, key=key, flags=0) + "sys.stdin.read()")
+    receiver = cluster.start(3, program, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    receiver.stdout.readline()
+    print(file=receiver.stdin, flush=True)
+    assert int(receiver.stdout.readline()) == -errno.EFAULT  # it has fetched the first of its two pages
+    os.kill(agent, signal.SIGKILL)
+    cluster.drill("restart", 3)
+    assert cluster.run(0, python(f"print(attach()[{BUSY - 100}])"), check=False).stdout == "42\n"

@@ -1,4 +1,4 @@
-// Repeats the patterns that Keyspan learns from, so that it keeps private runs, pushes pages, asks for them
+// Repeats the patterns that Keyspan learns from, so that it pushes pages, asks for them
 // ahead and with a lock, and moves heads. Every access and answer is judged against a ledger.
 //
 //     faults-patterns LEDGER ROLE RANK NUMBER
@@ -16,6 +16,7 @@
 #include <random>
 #include <span>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "ledger.h"
@@ -49,8 +50,8 @@ enum Set { Ranks, Locks, Posts, Counters, OwnLocks, kSets };
 enum Queue { Pool, Echoes, kQueues };
 
 // What a page is to a process. One in use is its slab or record, or has been written or locked since its
-// last release. A private one is in a buffer, or a lock's large run, that it has had three times in a row.
-enum class Use : uint8_t { Never, Earlier, Private, Now };
+// last release.
+enum class Use : uint8_t { Never, Earlier, Now };
 
 struct Seat {
   std::atomic<uint64_t> rank;
@@ -69,11 +70,6 @@ struct OwnLock {
   std::atomic<uint64_t> to_look_at;
 };
 
-struct Streak {
-  std::atomic<uint64_t> seat;
-  std::atomic<uint64_t> length;
-};
-
 struct Ledger {
   uint64_t slab;
   std::atomic<uint64_t> cornered;  // a rank plus one: the others stop, so that it has to wait
@@ -82,7 +78,6 @@ struct Ledger {
   std::atomic<uint64_t> looks;
   std::array<std::atomic<uint64_t>, kLockCells.size()> holders;  // a seat plus one
   std::array<OwnLock, kRanks> own_locks;
-  std::array<Streak, kTokens> streaks;
   std::array<Tally, kCells> cells;
   std::array<Seat, kSeats> seats;
 };
@@ -215,14 +210,22 @@ void pass_buffer() {
   worked(msgrcv(queues[Pool], &token, sizeof(token.number), 0, 0));
   const uint64_t first = kBuffers + token.number * kBufferCells;
   mark(first, kBufferCells, Use::Now);
-  Streak& streak = ledger->streaks.at(token.number);
-  if (streak.seat.exchange(seat_index()) != seat_index()) streak.length = 0;
-  const bool is_private = ++streak.length >= 3;
   touch(first, kBufferCells, add);
   send(Pool, token);
-  mark(first, kBufferCells, is_private ? Use::Private : Use::Earlier);
+  mark(first, kBufferCells, Use::Earlier);
   seat->may_have_token = false;
   pause_a_little();
+}
+
+bool has_turn() { return static_cast<uint64_t>(Clock::now().time_since_epoch() / 2s) % kRanks == rank; }
+
+// A head moves only for about 50 calls a second, which one thread does not make in bad weather on busy cores.
+void watch_own_counter() {
+  for (; !ledger->stopping; usleep(5000)) {
+    if (!has_turn()) continue;
+    const int value = semctl(sets[Counters], static_cast<int>(seat_index()), GETVAL);
+    expect(worked(value) && (value == 0 || value == 2), "a post is repeated");
+  }
 }
 
 // Each rank in turn makes nearly all the calls on one set and one queue, so that their heads follow it.
@@ -237,7 +240,7 @@ void call_in_turn() {
   expect(worked(msgrcv(queues[Echoes], &echo, sizeof(sent), static_cast<long>(own + 1), IPC_NOWAIT), ENOMSG),
          "a message is lost");
   expect(echo.number == sent, "a message is repeated");
-  if (static_cast<uint64_t>(Clock::now().time_since_epoch() / 2s) % kRanks != rank) usleep(400'000);
+  if (!has_turn()) usleep(400'000);
 }
 
 void unlock_and_tell() {
@@ -301,7 +304,6 @@ const char* cause_of_loss(uint64_t page) {
     if (other.finished) continue;
     use = std::max(use, other.uses[page]);
   }
-  if (use == Use::Private) return "private";
   if (use != Use::Never) return use == Use::Now ? "in_use" : "released";
   return ledger->cells[2 * page].done + ledger->cells[2 * page + 1].done == 0 ? "blank" : "foreign";
 }
@@ -349,6 +351,8 @@ void work(const std::string& role) {
   expect(found != roles.end(), "no such role");
   // Its forerunner may still be dying.
   operate(Ranks, {op(std::distance(roles.begin(), found) * kRanks + rank, -1, SEM_UNDO)});
+  std::vector<std::jthread> watchers;
+  while (role == "call" && watchers.size() < 4) watchers.emplace_back(watch_own_counter);
   for (int step = 0; !ledger->stopping; ++step) {
     found->second();
     if (step == 8) must(write(STDOUT_FILENO, "\n", 1) == 1, "write");

@@ -18,7 +18,7 @@ PAUSE_US = int(os.environ.get("KEYSPAN_FAULT_PAUSE_US", "4000"))
 
 PROGRAM = BIN / "faults-patterns"
 COUNTERS_KEY = 0x50540003  # as in patterns.cpp
-THIN, THICK, WIDE = 9, 141, 1301  # half pages in a slab; a thin one is too short for a private run
+THIN, THICK, WIDE = 9, 141, 1301  # half pages in a slab
 
 
 class Job:
@@ -79,8 +79,11 @@ class Job:
         return lost
 
     def finish_and_count_wrong_losses(self):
-        allowed = ("in_use", "blank") if self.run.strict_saves else ("in_use", "blank", "private")
-        return {loss: count for loss, count in self.finish().items() if loss[1] not in allowed}
+        """A lazy segment may lose any page to a writer's crash, but none unless a node has died."""
+        lost = self.finish()
+        if not self.run.strict_saves and any(process.returncode for _, process in self.workers):
+            return {}
+        return {loss: count for loss, count in lost.items() if loss[1] not in ("in_use", "blank")}
 
     def await_moving_head(self):
         def head():
@@ -146,9 +149,8 @@ def test_learnt_patterns_without_strict_saves(scenario):
     end(run)
 
 
-@pytest.mark.parametrize("config, private", [("", set()), (NO_STRICT_SAVES, {("grid", "in_use")})], ids=["strict", "not_strict"])
-def test_a_dead_waiter_takes_only_private_runs(scenario, config, private):
-    run = scenario(config=config)
+def test_a_dead_waiter_takes_no_page(scenario):
+    run = scenario()
     thin, thick = (Job(run, name, slab, ["stencil", "lock"]) for name, slab in (("thin", THIN), ("thick", THICK)))
     run.work()
     for job in thin, thick:
@@ -157,6 +159,6 @@ def test_a_dead_waiter_takes_only_private_runs(scenario, config, private):
     for job in thin, thick:
         job.steer("free")
     run.await_whole()
-    assert not {loss for loss in thin.finish() if loss[1] != "blank"}
-    assert {loss for loss in thick.finish() if loss[1] != "blank"} <= private
+    for job in thin, thick:
+        assert not {loss for loss in job.finish() if loss[1] != "blank"}
     end(run, killed=[3])

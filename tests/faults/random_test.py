@@ -4,7 +4,7 @@ import os
 import random
 
 import pytest
-from conftest import ALL_DEFAULTS
+from conftest import ALL_DEFAULTS, FORCED_HELPERS
 from recording import wait_for
 
 SEED = int(os.environ.get("KEYSPAN_FAULT_SEED", "1"))
@@ -69,6 +69,13 @@ def play(run):
 @pytest.mark.parametrize("pages", [{}, {"page_load": 4}], ids=["usual_pages", "pages_hot_enough_to_pin"])
 def test_random_faults(scenario, pages):
     play(scenario(nodes=NODES, **pages))
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="an agent with one core has no other thread")
+def test_random_faults_beside_helper_threads(scenario):
+    run = scenario(nodes=NODES, config=FORCED_HELPERS)
+    play(run)
+    assert run.cluster.ask_agent(run.witness(), "activity")["counters"]["steps_on_helper"] > 0
 
 
 def test_random_faults_with_every_setting_at_its_default(scenario):

@@ -15,8 +15,6 @@ PAGES = 8 * LOCK_PAGES + 1024
 FIELDS = 5
 SEAT_FIELDS = 6
 
-MOST_AHEAD = 2048
-LONGEST_HABIT = 512
 READER = 4  # this node's sweepers only read
 
 
@@ -60,13 +58,10 @@ class Sweepers:
 
     def at_risk(self, seat):
         """The pages that guarantees.md lets this seat's death take, other than blank ones."""
-        first, end, last_length = (self._column(field, seats=True)[seat] for field in range(3))
         if self.strict:
-            return range(first, end)
-        ahead = max(min(end - first, MOST_AHEAD), last_length if last_length <= LONGEST_HABIT else 0)
-        lock, writes = self._column(4, seats=True)[seat], self._column(1)
-        guarded = [page for page in range((lock - 1) * LOCK_PAGES, lock * LOCK_PAGES) if lock and writes[page]]
-        return [*guarded, *(range(first, end + ahead) if end else ())]
+            return range(*(self._column(field, seats=True)[seat] for field in range(2)))
+        node, process = self.seats[seat]
+        return range(PAGES) if node != READER and process.returncode else ()
 
     def verdict(self):
         """Returns the lost pages."""

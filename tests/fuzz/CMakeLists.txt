@@ -1,4 +1,5 @@
 # Every build compiles these, so that they keep up with the code. Only the address build has libFuzzer.
+add_custom_target(fuzzers)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 foreach(source ${sources})
   cmake_path(GET source STEM name)
@@ -11,4 +12,5 @@ foreach(source ${sources})
     add_library(fuzz-${name} OBJECT ${source})
   endif()
   target_link_libraries(fuzz-${name} PRIVATE ks_admin ks_disk ks_node ks_programs ks_transport)
+  add_dependencies(fuzzers fuzz-${name})
 endforeach()

@@ -24,7 +24,7 @@ Bytes fitted(std::string_view start) {
     Command command;
     in(command);
     return bytes.Subcord(0, bytes.size() - in.left());
-  } catch (const cereal::Exception&) {
+  } catch (const MalformedInput&) {
     return to_bytes(start);
   }
 }

@@ -1,3 +1,3 @@
-keyspan_pytests(install CORES 4 LONG package)
-# It compiles Keyspan again, on every core.
-set_tests_properties(install.clone PROPERTIES RUN_SERIAL ON TIMEOUT 3600)
+keyspan_pytests(install CORES 4 LONG package clone)
+# It compiles Keyspan again.
+set_tests_properties(install.clone PROPERTIES TIMEOUT 3600)

@@ -13,7 +13,7 @@ def test_make_install_from_a_clone_runs_the_imaging_job(tmp_path):
         guest.write("/srv/repository.tar", (tmp_path / "repository.tar").read_bytes())
         guest.sh("""
             cd /srv; tar -xf repository.tar; git clone file:///srv/keyspan.git clone
-            make -C clone install CMAKE_OPTIONS=-DCMAKE_BUILD_TYPE=None >&2
+            make -C clone install JOBS=4 CMAKE_OPTIONS=-DCMAKE_BUILD_TYPE=None >&2
             echo '# mine' >>/etc/keyspan/keyspan.toml
             make -C clone install >&2
             grep '# mine' /etc/keyspan/keyspan.toml

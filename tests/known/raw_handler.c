@@ -1,5 +1,5 @@
-// After a line of input it makes its first call. Meanwhile a thread sets a handler by a raw call, and sends
-// its signal. The handler writes a byte.
+// After a line of input it makes its first call. Meanwhile a thread sets a handler by an inline call, and
+// sends its signal. The handler writes a byte.
 
 #include <pthread.h>
 #include <signal.h>
@@ -14,7 +14,11 @@ static void handle(int signal) { write(1, &signal, 1); }
 
 static void* interfere(void* unused) {
   usleep(300000);
-  syscall(SYS_rt_sigaction, SIGWINCH, action, NULL, 8);
+  long number = SYS_rt_sigaction;  // through syscall(), the handler would get a guard
+  __asm__ volatile("mov $8, %%r10d; syscall"
+                   : "+a"(number)
+                   : "D"((long)SIGWINCH), "S"(action), "d"(0L)
+                   : "rcx", "r10", "r11", "memory");
   syscall(SYS_tgkill, getpid(), getpid(), SIGWINCH);
   return unused;
 }

@@ -36,10 +36,10 @@ def block_during_failover(world):
     assert [receiver.result() for receiver in receivers] == sizes
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="known issue: move-reorders-sleepers")
-def test_receivers_keep_their_order_in_a_failover_though_a_clock_is_ahead(tmp_path, monkeypatch):
+@pytest.mark.parametrize("lead", ["+9", "-9"])
+def test_receivers_keep_their_order_in_a_failover_though_a_clock_is_wrong(tmp_path, monkeypatch, lead):
     with own_clocks(tmp_path, monkeypatch, Stage) as world:
-        (world.machines.directory / "node0/clock").write_text("+9\n")
+        (world.machines.directory / "node0/clock").write_text(lead + "\n")
         block_during_failover(world)
 
 
@@ -99,15 +99,6 @@ def test_the_two_signals_of_timeout_merge_though_the_first_thread_blocks_them():
              sigprocmask(SIG_UNBLOCK, $term); select undef, undef, undef, 0.05; print $runs"""
     with LocalCluster(1) as cluster:
         assert [under_timeout(cluster, job) for _ in range(10)] == ["1"] * 10
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: stop-undoes-wake")
-@pytest.mark.parametrize("case", ["ASendServesAParkedReceiver", "APostServesAParkedSleeper"])
-def test_a_stop_comes_too_late_for_a_sleeper_that_is_known_to_be_served(case):
-    """A thread is out of its call for too short a time to aim at on a cluster."""
-    done = subprocess.run([BIN.parent / "test/sysv_test", "--gtest_also_run_disabled_tests",
-                           f"--gtest_filter=Withdrawal.DISABLED_{case}*"], timeout=60)
-    assert done.returncode == 0
 
 
 @heavy

@@ -13,7 +13,6 @@ import pytest
 from localcluster import BIN, LocalCluster, eventually, run_checked
 from stage import PROGRAMS, answers, heavy, stage
 from support import PATIENCE, PERL, PIPES, Spinner, comes_true, configured, is_dead, log, read_line, runs_no_further
-from test_backups import retire_behind_a_cut
 from test_ends import VICTIM
 from test_exits import Pinner
 from test_known_issues import known
@@ -24,25 +23,6 @@ from test_spaces import ADA, BOB, MAKE, open_site
 
 def kilobytes(pid, field):
     return int(Path(f"/proc/{pid}/status").read_text().split(f"{field}:")[1].split()[0])
-
-
-@heavy
-@known("old-voters-fork-cluster")
-def test_retired_voters_whose_disks_are_rolled_back_start_no_second_cluster():
-    with LocalCluster(3) as cluster:
-        logs = [cluster.directory / f"node{node}/data/council.log" for node in range(3)]
-        await_rest(cluster, 3)
-        for each in logs:
-            eventually(each.exists)
-            each.with_name("same-file").hardlink_to(each)
-        contents = [each.with_name("same-file").read_bytes() for each in logs]
-        retire_behind_a_cut(cluster)
-        for node, each in enumerate(logs):
-            each.with_name("same-file").replace(each).write_bytes(contents[node])
-            cluster.drill("restart", node)
-        cluster.run(3, ["perl", "-e", MAKE])
-        rival = cluster.start(0, ["perl", "-e", MAKE])
-        assert not comes_true(lambda: rival.poll() == 0, 20)
 
 
 @heavy

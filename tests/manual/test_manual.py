@@ -59,10 +59,23 @@ def test_the_index_lists_every_page(index, folder):
 
 
 def test_each_known_issue_has_a_test_and_each_expected_failure_is_a_known_issue():
-    page = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2]
-    listed = set(re.findall(r"^\| `([a-z-]+)`", page, re.MULTILINE))
+    pages = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2] + (ROOT / "docs/known-issues.md").read_text()
+    listed = sorted(re.findall(r"^\| `([a-z0-9-]+)`", pages, re.MULTILINE))
     tests = "".join(file.read_text() for file in (ROOT / "tests").rglob("*.py"))
-    assert listed and listed == set(re.findall(r'(?:"known issue: |@known\(")([a-z-]+)"', tests))
+    assert listed and listed == sorted(set(re.findall(r'(?:"known issue: |@known\(")([a-z0-9-]+)"', tests)))
+
+
+def test_the_table_of_functions_has_the_shims_exports():
+    symbols = subprocess.check_output(["nm", "--dynamic", "--defined-only", KEYSPAN.parents[1] / "lib/libkeyspan.so"], text=True)
+    exported = re.findall(r" T (?!keyspan_)(\w+)", symbols)
+    plain = {re.sub(r"^__|_2$|_chk$|64v?|x(?=stat)", "", name) for name in exported}
+    rows = re.findall(r"^\| (?:served|partly served|refused) \| (.*?) \|", (ROOT / "docs/functions.md").read_text(), re.MULTILINE)
+    assert len(plain) > 100 and sorted(re.findall(r"\w+", " ".join(rows))) == sorted(plain)
+
+
+def test_the_chart_is_drawn_from_its_figures():
+    drawn = subprocess.check_output([ROOT / "bench/scaling", "draw"], input=(ROOT / "docs/scaling.txt").read_bytes())
+    assert drawn == (ROOT / "docs/scaling.svg").read_bytes()
 
 
 def test_every_command_is_documented():

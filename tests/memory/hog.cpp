@@ -31,7 +31,7 @@ sigjmp_buf refused;
 const char* error() { return strerrorname_np(errno); }
 
 const char* touch(bool writes, key_t key, uint64_t count, uint64_t stride) {
-  const int id = shmget(key, writes ? count * stride * sizeof(Page) : 0, IPC_CREAT | 0600);
+  const int id = shmget(key, writes ? count * stride * sizeof(Page) : 0, IPC_CREAT | SHM_NORESERVE | 0600);
   if (id < 0) return error();
   auto* const pages = static_cast<Page*>(shmat(id, nullptr, 0));
   if (reinterpret_cast<intptr_t>(pages) == -1) return error();

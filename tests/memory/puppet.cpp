@@ -247,6 +247,11 @@ const std::map<std::string, std::function<long(long page, long value)>> kCommand
     {"await-message", await_message},
     {"grow", grow},
     {"address", [](long page, long) { return reinterpret_cast<long>(&word(page)); }},
+    {"attach-read-only",
+     [](long page, long id) {
+       return reinterpret_cast<long>(shmat(id, nullptr, SHM_RDONLY)) + page * kPage;
+     }},
+    {"load-at", [](long, long address) { return word((address - reinterpret_cast<long>(base)) / kPage); }},
     {"allow-dump", [](long, long) { return madvise(base, kPages * kPage, MADV_DODUMP); }},
     // Dumps core in the folder FILE.
     {"abort",
@@ -432,6 +437,23 @@ const std::map<std::string, std::function<long(long page, long value)>> kCommand
      [](long page, long) { return marked(SYS_mprotect, &word(page), kPage, PROT_READ | PROT_WRITE); }},
 };
 
+[[noreturn]] void serve() {
+  std::string command;
+  for (long page = 0, value = 0; std::cin >> command >> page >> value;) {
+    if (command == "end-first-thread") {
+      std::thread(serve).detach();
+      raw(SYS_exit, 0);
+    }
+    if (sigsetjmp(recovery, 1) == 0) {
+      const long answer = kCommands.at(command)(page, value);
+      std::cout << answer << '\n';
+    } else {
+      std::cout << -SIGBUS << '\n';
+    }
+  }
+  _exit(0);
+}
+
 }  // namespace
 
 int main(int count, char** arguments) {
@@ -442,14 +464,5 @@ int main(int count, char** arguments) {
   std::signal(SIGBUS, [](int) { siglongjmp(recovery, 1); });
   std::cout << std::unitbuf << id << '\n';
 
-  std::string command;
-  for (long page = 0, value = 0; std::cin >> command >> page >> value;) {
-    if (sigsetjmp(recovery, 1) == 0) {
-      const long answer = kCommands.at(command)(page, value);
-      std::cout << answer << '\n';
-    } else {
-      std::cout << -SIGBUS << '\n';
-    }
-  }
-  _exit(0);
+  serve();
 }

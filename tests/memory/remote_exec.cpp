@@ -17,6 +17,7 @@
 #include <cstring>
 #include <functional>
 #include <iostream>
+#include <latch>
 #include <map>
 #include <random>
 #include <thread>
@@ -128,11 +129,12 @@ void with_an_orderly_shutdown() {
 
 // The kernel queues an ignored signal for a traced thread, and wakes another to take it.
 void with_ignored_signals() {
-  const pid_t sender = start_child([] {
-    for (; input_is_open(false, 0); nap()) kill(getppid(), SIGURG);
-  });
+  // First, since starting a thread blocks all signals for a moment, and a blocked one is queued too.
   const std::jthread bystander([] {
     while (input_is_open(false, 100)) continue;
+  });
+  const pid_t sender = start_child([] {
+    for (; input_is_open(false, 0); nap()) kill(getppid(), SIGURG);
   });
   add_steadily();
   await(sender);
@@ -177,8 +179,14 @@ void with_threads_and_signals(bool workers_block) {
   sigset_t blocked{};
   if (workers_block) sigaddset(&blocked, SIGRTMIN);
   pthread_sigmask(SIG_BLOCK, &blocked, nullptr);
-  const std::jthread workers(with_threads);
+  std::latch started(2);  // a thread that is starting takes any signal that is pending
+  const auto work = [&] {
+    started.count_down();
+    add_steadily();
+  };
+  const std::array workers = {std::jthread(work), std::jthread(work)};
   pthread_sigmask(SIG_UNBLOCK, &blocked, nullptr);
+  started.wait();
   while (input_is_open(true)) added[2] = *handled + 1;
   await(sender);
 }

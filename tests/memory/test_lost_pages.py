@@ -50,6 +50,32 @@ def test_the_wait_is_bounded(waiting):
     assert time.monotonic() - began > 2
 
 
+@patiently
+def test_a_loss_is_reported_before_any_access(waiting):
+    assert Puppet(waiting, 0).ask("store", 2, 5) == 5
+    writer = Puppet(waiting, 4)
+    assert writer.ask("churn", 1, 42) == 42
+    waiting.drill("cut", 4)
+    gauge = lambda: sum(waiting.ask_agent(node, "activity")["gauges"]["pages_lost"] for node in range(4))
+    logs = lambda: "".join((waiting.directory / f"node{node}/log").read_text() for node in range(4))
+    eventually(lambda: gauge() == 1 and "1 page(s) of shared memory are lost, which node4 had" in logs(), pause=0.2)
+    waiting.drill("heal")
+    eventually(lambda: gauge() == 0, patience=120, pause=0.2)
+
+
+@patiently
+def test_a_job_can_shorten_its_own_wait(waiting):
+    hasty = Puppet(waiting.with_run_options("--lost-wait-ms", 100), 0)
+    patient = lose_page_1(waiting, "cut")
+    assert hasty.ask("load", 1) == BUS
+    waiting.drill("heal")
+    assert patient.answer() == 42
+
+    attach = ["perl", "-MIPC::SysV=shmat", "-e", f"shmat({patient.id}, undef, 0)"]
+    refused = waiting.run(0, ["env", "KEYSPAN_LOST_WAIT_MS=soon", *attach], check=False)
+    assert refused.returncode != 0 and "KEYSPAN_LOST_WAIT_MS must be a number" in refused.stderr
+
+
 @pytest.mark.parametrize("how", ["restart", "forget"])
 @patiently
 def test_the_wait_ends_once_the_holders_memory_is_known_to_be_gone(waiting, how):
@@ -94,7 +120,7 @@ def test_a_dump_has_every_page_that_is_not_lost_and_replaces_no_file(waiting, tm
     unread = run_checked(["sh", "-c", '"$@" >/dev/null', "sh", *words], check=False)
     assert unread.returncode == 1 and "1 lost pages" in unread.stderr
 
-    assert named_pages(waiting.keyspan("recover", "--node", 1, "clear-pages", reader.id).stdout) == [1]
+    assert named_pages(waiting.keyspan("recover", "clear-pages", reader.id).stdout) == [1]
     assert dump(reader.id, "whole").returncode == 0
     assert "File exists" in dump(reader.id, "whole").stderr
     assert (tmp_path / "whole").read_bytes() == expected
@@ -117,10 +143,34 @@ def test_saved_copies_of_lost_pages_are_served_only_when_asked_for(waiting, tmp_
     assert memoryview(saved).cast("i")[:: PAGE // 4] == memoryview(released).cast("i")[:: PAGE // 4]
     assert Puppet(waiting, 2).ask("load", lost[0]) == BUS
 
-    assert named_pages(waiting.keyspan("recover", "--node", 2, "restore-pages", owner.id).stdout) == lost
+    assert named_pages(waiting.keyspan("recover", "--node", 2, "restore-pages", "--inexact", owner.id).stdout) == lost
     assert [owner.ask("load", page) for page in lost] == lost
     waiting.keyspan("dump", "--node", 1, owner.id, tmp_path / "restored")
     assert (tmp_path / "restored").read_bytes() == saved
+
+
+@patiently
+def test_a_restore_that_a_kill_could_have_left_needs_no_flag(waiting):
+    reader = lose_page_1(waiting, "crash")
+    restored = waiting.keyspan("recover", "--node", 2, "restore-pages", reader.id).stdout
+    assert "pages 1 to 1" in restored and "what a kill" in restored
+    assert reader.answer() in (0, 42)
+
+
+def test_a_restore_is_refused_if_a_later_store_has_survived(waiting):
+    writer, reader = Puppet(waiting, 4), Puppet(waiting, 0)
+    assert writer.ask("churn", 1, 42) == 42
+    assert writer.ask("lend", 1) == 1  # so it stays unsaved, however slow the churn
+    assert writer.ask("store", 3000, 7) == 7
+    assert reader.ask("load", 3000) == 7
+    waiting.drill("crash", 4)
+    eventually(lambda: waiting.ask_agent(1, "pages")["lost_pages"] == 1, pause=0.2)
+
+    refused = waiting.keyspan("recover", "--node", 1, "restore-pages", reader.id, check=False)
+    assert refused.returncode == 1 and "later stores" in refused.stderr and "--inexact" in refused.stderr
+    assert waiting.ask_agent(1, "pages")["lost_pages"] == 1
+    assert named_pages(waiting.keyspan("recover", "--node", 1, "restore-pages", "--inexact", reader.id).stdout) == [1]
+    assert reader.ask("load", 1) in (0, 42)
 
 
 def test_a_crash_at_the_end_of_a_sweep_spares_the_neighbours_slab(waiting):

@@ -1,6 +1,7 @@
 """A read-only attachment is a private mapping, in which a driver's long pin leaves copies that go stale."""
 
 import contextlib
+import os
 import select
 import subprocess
 import sys
@@ -8,7 +9,7 @@ import time
 from pathlib import Path
 
 import pytest
-from localcluster import BIN, LocalCluster, eventually
+from localcluster import BIN, LocalCluster, eventually, run_checked
 from puppet import Puppet, host_pid
 
 SHM_RDONLY = 0o10000
@@ -115,7 +116,6 @@ def test_a_reader_that_cannot_be_looked_at_misses_no_write(folder, cluster, node
     eventually(lambda: "going stale" in copier.errors())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: pinned-read-only-stale")
 def test_a_copy_in_a_pid_namespace_of_its_own_hides_no_write(cluster):
     writer, copier = Puppet(cluster, 1), Puppet(cluster, 0, SHM_RDONLY)
     copier.ask("go-on-in-namespace", 0)
@@ -123,10 +123,75 @@ def test_a_copy_in_a_pid_namespace_of_its_own_hides_no_write(cluster):
     writer.ask("store", 700, 7)
     with contextlib.suppress(BrokenPipeError):
         assert copier.ask("load", 700) in (7, None)
+    eventually(lambda: "going stale" in copier.errors())
+
+
+def test_a_copy_of_a_process_whose_first_thread_has_ended_hides_no_write(cluster):
+    writer, copier = Puppet(cluster, 1), Puppet(cluster, 0, SHM_RDONLY)
+    status = Path(f"/proc/{host_pid(copier.process, BIN / 'memory_puppet')}/status")
+    copier.tell("end-first-thread", 0)
+    eventually(lambda: "zombie" in status.read_text())
+    assert copier.ask("raw-make-copy", 700) == 0
+    writer.ask("store", 700, 7)
+    with contextlib.suppress(BrokenPipeError):
+        assert copier.ask("load", 700) is None
+
+
+def entry_of(puppet, address):
+    with open(f"/proc/{host_pid(puppet.process, BIN / 'memory_puppet')}/pagemap", "rb", buffering=0) as pagemap:
+        return int.from_bytes(os.pread(pagemap.fileno(), 8, address // 4096 * 8), "little")
+
+
+def can_be_copied(puppet, address):
+    """A driver's pin copies a page that is mapped, with no fault. A forced store always faults, so it cannot show this."""
+    return entry_of(puppet, address) >> 63 == 1
+
+
+def can_be_changed(puppet, page):
+    return entry_of(puppet, puppet.ask("address", page)) & (1 << 63 | 1 << 57) == 1 << 63  # mapped, and not protected
+
+
+@pytest.mark.parametrize("own", [False, pytest.param(True, marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: pinned-read-only-stale"))])
+def test_no_copy_can_be_made_of_a_page_that_a_writer_with_both_attachments_can_change(cluster, own):
+    writer, other = Puppet(cluster, 0), Puppet(cluster, 0, SHM_RDONLY)
+    view = writer.ask("attach-read-only", 700, writer.id)
+    reader, address = (writer, view) if own else (other, other.ask("address", 700))
+    for puppet, *step in (writer, "store", 700, 1), (other, "load", 700), (writer, "store", 700, 1), (writer, "load-at", 0, view):
+        assert puppet.ask(*step) == 1
+        assert not (can_be_copied(reader, address) and can_be_changed(writer, 700))
+
+
+BOTH = r"""#define _GNU_SOURCE
+#include <fcntl.h>
+#include <sys/shm.h>
+#include <unistd.h>
+int main(int count, char** words) {
+  const int id = shmget(0, 1, 0600), other = shmget(0, 1, 0600);
+  void* last = 0;
+  for (char* step = words[1]; *step; write(1, step++, 1)) {
+    if (*step == 'w' || *step == 'r' || *step == 'o') last = shmat(*step == 'o' ? other : id, 0, *step == 'r' ? SHM_RDONLY : 0);
+    if (*step == '-') shmdt(last);
+    if (*step == 'd' && open(words[2], O_PATH) < 0) return 1;
+    if (*step == 'n' && open("/dev/userfaultfd", O_RDWR) < 0) return 1;
+    if (*step == 'n' && (open("/dev/null", O_RDWR) < 0 || open("/dev/ptmx", O_RDWR) < 0)) return 1;
+  }
+}"""
+
+
+@pytest.mark.parametrize("linking", ["-pie", "-static"])
+def test_a_process_with_both_attachments_and_a_device_is_refused_before_it_can_pin(cluster, tmp_path, linking):
+    """Each letter is a step: a writable attachment, a read-only one, one of another segment, a detach, a device, and harmless ones."""
+    run_checked(["gcc", "-w", linking, "-x", "c", "-", "-o", tmp_path / "both"], input=BOTH)
+    run_checked(["mknod", tmp_path / "gpu", "c", 195, 0])  # O_PATH needs no driver
+    for steps in "wrd", "drw", "wdr":
+        done = cluster.run(0, [tmp_path / "both", steps, tmp_path / "gpu"], check=False)
+        assert (done.returncode, done.stdout) == (125, steps[:-1]) and "cannot have a device open" in done.stderr
+    for steps in "nwrn", "dro", "wr-d", "dww":
+        assert cluster.run(0, [tmp_path / "both", steps, tmp_path / "gpu"]).stdout == steps
 
 
 def test_spinning_readers_and_writers_take_turns(cluster):
-    """Each side writes one segment and reads the other, since a writer with both kinds of attachment hides no page."""
+    """Each side writes one segment and reads the other."""
     script = """@ids = map shmget(0, 4096, 0600), 0, 1; $side = fork ? 0 : 1; alarm 60;
         ($out, $in) = (shmat($ids[$side], undef, 0), shmat($ids[1 - $side], undef, 010000));
         for (grep $_ % 2 == $side, 0..199) { memread($in, $seen, 0, 1) until $seen eq chr; memwrite($out, chr $_ + 1, 0, 1) } wait"""
@@ -147,6 +212,28 @@ copy = ctypes.CFUNCTYPE(None, word, word, word)(ctypes.addressof(ctypes.c_char.f
 ctypes.memset(writable + 1024, 7, {size})
 copy(writable, read_only + 1024, {size})
 assert ctypes.string_at(read_only, {size}) == bytes([7]) * {size}
+'''
+    cluster.run(0, [sys.executable, "-c", script], timeout=60)
+
+
+def test_such_an_instruction_ends_beside_a_reader_that_spins_on_its_page(cluster):
+    script = f'''
+import ctypes, mmap, os
+libc, word = ctypes.CDLL(None), ctypes.c_long
+libc.shmat.restype = word
+id = libc.shmget(0, 4096, 0o600)
+read_only = libc.shmat(id, None, {SHM_RDONLY})
+if os.fork() == 0:
+    while ctypes.string_at(read_only, 1) != bytes([100]): pass
+    os._exit(0)
+writable = libc.shmat(id, None, 0)
+code = mmap.mmap(-1, 4096, prot=7, flags=mmap.MAP_PRIVATE)
+code.write(bytes.fromhex("a4 c3"))  # movsb; ret
+copy = ctypes.CFUNCTYPE(None, word, word)(ctypes.addressof(ctypes.c_char.from_buffer(code)))
+for value in range(101):
+    ctypes.memset(writable + 1024, value, 1)
+    copy(writable, read_only + 1024)
+os.wait()
 '''
     cluster.run(0, [sys.executable, "-c", script], timeout=60)
 

@@ -149,12 +149,13 @@ def test_a_static_sleeper_gets_a_lock_that_is_only_briefly_free_with_no_wake(clu
     cluster.run(0, ["timeout", 30, *program, "flicker"])
 
 
-@pytest.mark.parametrize(("linking", "kind", "roles"), [
-    *((linking, kind, ["take"]) for linking in ("-pie", "-static") for kind in ("semaphore", "mutex", "condition", "rwlock")),
-    pytest.param("-pie", "mutex", ["take", "handle"], marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: other-waiters-post-loses-page"))])
-def test_the_loser_of_a_post_takes_no_right_to_write(cluster, tmp_path, linking, kind, roles):
-    count = 6
-    program = [build(tmp_path, RIVAL, linking, f"-DCOUNT={count}"), kind]
+COUNT = 6
+READ_ALL = ["perl", "-e", f"shmread(shmget(1, 0, 0), $byte, $_ << 20, 1) or die for 0..{COUNT - 1}"]
+
+
+def start_rivals(cluster, folder, linking, kind, *roles):
+    """Returns the poster, and the rivals by their nodes."""
+    program = [build(folder, RIVAL, linking, f"-DCOUNT={COUNT}"), kind]
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
     poster = cluster.start(0, program, **pipes)
     poster.stdout.readline()
@@ -162,20 +163,41 @@ def test_the_loser_of_a_post_takes_no_right_to_write(cluster, tmp_path, linking,
     for node in 1, 2:
         rivals[node] = cluster.start(node, [*program, *roles], **pipes)
         threads = Path(f"/proc/{program_of(rivals[node])}/task")
-        eventually(lambda: sum("futex" in place.read_text() for place in threads.glob("*/wchan")) == count)
+        eventually(lambda: sum("futex" in place.read_text() for place in threads.glob("*/wchan")) == COUNT)
+    return poster, rivals
+
+
+def post(poster, rivals):
+    """Returns the loser's node."""
+    print(file=poster.stdin, flush=True)
+    [winner] = select.select([rival.stdout for rival in rivals.values()], [], [], 60)[0]
+    os.read(winner.fileno(), 1)
+    [loser] = (node for node, rival in rivals.items() if rival.stdout is not winner)
+    return loser
+
+
+@pytest.mark.parametrize(("linking", "kind", "roles"), [
+    *((linking, kind, ["take"]) for linking in ("-pie", "-static") for kind in ("semaphore", "mutex", "condition", "rwlock")),
+    pytest.param("-pie", "mutex", ["take", "handle"], marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: other-waiters-post-loses-page"))])
+def test_the_loser_of_a_post_takes_no_right_to_write(cluster, tmp_path, linking, kind, roles):
+    poster, rivals = start_rivals(cluster, tmp_path, linking, kind, *roles)
 
     def saved():
-        recall = f"shmread(shmget(1, 0, 0), $byte, $_ << 20, 1) for 0..{count - 1}"
-        cluster.run(3, ["perl", "-e", recall])
+        cluster.run(3, READ_ALL)
         return {node: cluster.ask_agent(node, "activity")["counters"]["pages_saved"] for node in rivals}
 
-    for _ in range(count):
+    for _ in range(COUNT):
         before = saved()
-        print(file=poster.stdin, flush=True)
-        [winner] = select.select([rival.stdout for rival in rivals.values()], [], [], 60)[0]
-        os.read(winner.fileno(), 1)
-        [loser] = (node for node, rival in rivals.items() if rival.stdout is not winner)
+        loser = post(poster, rivals)
         assert saved()[loser] == before[loser]
+
+
+def test_a_loser_that_stores_for_itself_has_its_page_saved_unasked(waiting, tmp_path):
+    poster, rivals = start_rivals(waiting, tmp_path, "-pie", "mutex", "take", "handle")
+    losers = [post(poster, rivals) for _ in range(COUNT)]
+    time.sleep(2)  # ten times what is promised; to look at the pages would save them
+    waiting.drill("crash", losers[-1])
+    waiting.run(3, READ_ALL)
 
 
 def test_a_namesake_in_another_pid_namespace_holds_up_no_fault(cluster, tmp_path):

@@ -12,10 +12,11 @@ END = "the script ended with status"
 
 
 class Kernel:
-    def __init__(self, metapackage, folder):
+    def __init__(self, metapackage, folder, modules=()):
         package = re.search(r"Depends: (linux-image-\S+)", run_checked(["apt-cache", "depends", metapackage]).stdout)[1]
         self.release = package.removeprefix("linux-image-")
         self._folder = folder
+        self._modules = [*MODULES, *modules]
         run_checked(["apt-get", "download", package], cwd=folder, timeout=600)
         run_checked(["dpkg-deb", "--extract", *folder.glob("*.deb"), folder / "files"], timeout=600)
         self._make_start_files()
@@ -27,7 +28,7 @@ class Kernel:
         shutil.copy(Path(__file__).with_name("init"), start)
         (modules,) = files.glob(f"**/lib/modules/{self.release}")
         run_checked(["depmod", "--basedir", modules.parents[2], self.release], timeout=600)
-        plan = run_checked(["modprobe", "--dirname", modules.parents[2], "--set-version", self.release, "--show-depends", "--all", *MODULES])
+        plan = run_checked(["modprobe", "--dirname", modules.parents[2], "--set-version", self.release, "--show-depends", "--all", *self._modules])
         for order, path in enumerate(dict.fromkeys(re.findall(r"insmod (\S+)", plan.stdout))):
             with (lzma.open if path.endswith(".xz") else open)(path, "rb") as module:
                 (start / f"modules/{order:02}.ko").write_bytes(module.read())

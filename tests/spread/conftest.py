@@ -3,6 +3,7 @@ import subprocess
 
 import pytest
 from jobs import SpreadCluster
+from weather import Weather
 
 
 @pytest.fixture(scope="session", autouse=True)
@@ -15,6 +16,12 @@ def steady_mounts():
 @pytest.fixture(scope="module")
 def cluster():
     with SpreadCluster(nodes=4) as made:
+        yield made
+
+
+@pytest.fixture(scope="module")
+def delayed():
+    with SpreadCluster(nodes=4) as made, Weather(made, "--delay-ms=1"):
         yield made
 
 

@@ -100,7 +100,14 @@ class SpreadCluster(LocalCluster):
         return json.loads(self.keyspan("ps", "--node", node, "--json", *options).stdout)
 
 
+def build(source, options="", name="worker", language="c"):
+    """Makes a program of that name, in place of any that is there."""
+    Path(name).unlink(missing_ok=True)
+    compiler = "gcc -w -D_GNU_SOURCE" if language == "c" else "gfortran"
+    run_checked(f"{compiler} -x {language} - -o {name} {options}".split(), input=textwrap.dedent(source))
+
+
 def build_32_bit(body):
     """Makes ./narrow, which runs those statements of C."""
     source = f'#include "{Path(__file__).with_name("call32.h")}"\nvoid _start(void) {{ {body}; call(kExit, 0, 0, 0, 0, 0); }}'
-    run_checked("gcc -m32 -nostdlib -static -fno-pie -fno-stack-protector -x c - -o narrow".split(), input=source)
+    build(source, "-m32 -nostdlib -static -fno-pie -fno-stack-protector", "narrow")

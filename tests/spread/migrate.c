@@ -1,5 +1,6 @@
 // A suite for one machine. `migrate WORKERS SHOTS` starts copies of itself as ./worker, deals shots to them,
-// and prints a hash of the image. It gives a dead worker's shot to another.
+// and prints a hash of the image. It gives a dead worker's shot to another. With a third argument, it only
+// forks its workers.
 //
 // A worker says that it is ready by a signal, takes shots by its pid as the message type, computes each in
 // its own part of a segment under a SEM_UNDO licence, and reports it on an inherited pipe.
@@ -41,6 +42,7 @@ static pid_t pids[kMostWorkers];
 static int shot_of[kMostWorkers];  // 0 for none
 static int backlog[kMostShots];
 static int backlog_size;
+static int only_forks;
 
 static long must(long result, const char* what) {
   if (result < 0) err(1, "%s", what);
@@ -66,6 +68,16 @@ static void work(int place) {
     change_licences(1);
     must(write(shared->reports, &place, sizeof place), "write");
   }
+}
+
+static pid_t fork_worker(int place, int greetings, int deaths) {
+  const pid_t pid = fork();
+  if (pid != 0) return pid;
+  close(greetings);
+  close(deaths);
+  must(semctl(shared->licences, 0, GETVAL), "semctl");
+  work(place);
+  return 0;
 }
 
 static pid_t start(int segment, int place) {
@@ -153,7 +165,8 @@ static void lead(int shots) {
 
   const int greetings = signal_file(SIGRTMIN);
   const int deaths = signal_file(SIGCHLD);
-  for (int place = 0; place < workers; ++place) pids[place] = must(start(segment, place), "start");
+  for (int place = 0; place < workers; ++place)
+    pids[place] = must(only_forks ? fork_worker(place, greetings, deaths) : start(segment, place), "start");
   for (int ready = 0; ready < workers; ++ready) {
     struct signalfd_siginfo greeting;
     must(read(greetings, &greeting, sizeof greeting), "read");
@@ -173,7 +186,8 @@ static void lead(int shots) {
 }
 
 int main(int count, char** words) {
-  if (count != 3) errx(2, "usage: migrate WORKERS SHOTS");
+  if (count < 3) errx(2, "usage: migrate WORKERS SHOTS [fork]");
+  only_forks = count > 3;
   if (strcmp(words[0], "./worker") == 0) {
     shared = (void*)must((long)shmat(atoi(words[1]), NULL, 0), "shmat");
     work(atoi(words[2]));

@@ -85,20 +85,15 @@ def test_a_large_read_takes_only_what_fits_its_memory(cluster, folder):
 
 
 @pytest.mark.parametrize("append", ["os.write(appending, b'b')", "os.pwritev(writing, [b'b'], -1, os.RWF_APPEND)"])
-@pytest.mark.parametrize("look", ["libc.mmap(None, 1, 1, 2, reading, 0)", "submit_read()"])
-def test_an_append_after_a_mapping_or_a_submission_stays_within_its_limit(cluster, folder, look, append):
+def test_an_append_after_a_mapping_stays_within_its_limit(cluster, folder, append):
     agree(cluster, folder, f"""
         log = os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND)
         wait(start('''
         import resource
-        def submit_read():
-            assert libc.syscall(206, 1, ctypes.byref(context := ctypes.c_long())) == 0
-            request = (ctypes.c_long * 8)(0, 0, reading << 32, ctypes.addressof(byte := ctypes.c_char()), 1)
-            assert libc.syscall(209, context, 1, ctypes.byref(ctypes.pointer(request))) == 1
         resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 20, 1 << 20))
         reading, writing, appending = (os.open("/dev/stderr", mode) for mode in (0, os.O_WRONLY, os.O_WRONLY | os.O_APPEND))
         for _ in range(3):
-            os.write(2, b"a"); {look}
+            os.write(2, b"a"); libc.mmap(None, 1, 1, 2, reading, 0)
             say({append}, os.lseek(appending, 0, os.SEEK_CUR), os.lseek(writing, 0, os.SEEK_CUR))
         ''', lambda: os.dup2(log, 2)))
         say(open("log").read())

@@ -6,7 +6,8 @@ import uuid
 from pathlib import Path
 
 import pytest
-from jobs import master, places
+from forks import forking
+from jobs import build, master, places
 from localcluster import BIN, LocalCluster, eventually, run_checked
 from support import in_network
 from test_listed_machines import Agents
@@ -63,6 +64,28 @@ def test_a_worker_keeps_its_clocks_and_its_key_space(site, folder, origin, host,
     assert (done.stdout, done.stderr, places(folder)) == ("[True, True]\n", "", ["away"])
 
 
+@pytest.mark.parametrize("origin, host", [(USUAL, OLD), (OLD, USUAL)], ids=["older", "younger"])
+def test_a_child_that_moves_as_it_reads_its_clock_keeps_it(site, folder, origin, host):
+    """The timer's signal mostly finds it in the vDSO."""
+    build("""
+        #include <stdio.h>
+        #include <sys/stat.h>
+        #include <time.h>
+        long now(void) { struct timespec time; clock_gettime(CLOCK_MONOTONIC, &time); return time.tv_sec * 1000000000 + time.tv_nsec; }
+        long node(void) { struct stat space; stat("/proc/self/ns/pid", &space); return space.st_ino; }
+        int main(void) {
+          long home = node(), last = now(), next;
+          if (fork()) return wait(0) < 0;
+          for (int i = 1; i % 100000 || node() == home; ++i, last = next)
+            if ((next = now()) < last || next > last + 600000000000) return puts("it jumps");
+          puts("steady");
+        }
+    """, name="master")
+    job = site.command(origin, ["--spread-forks", "master", "--nodes", f"host{host}"], ["./master"])
+    done = run_checked([*in_network(site.network), *job], input="")
+    assert (done.stdout, done.stderr) == ("steady\n", "")
+
+
 def test_a_new_process_looks_new_from_both_machines(site):
     for home, other in (USUAL, OLD), (OLD, USUAL):
         with site.start_sleeper(home) as process:
@@ -97,3 +120,12 @@ def test_two_musl_workers_on_one_node_share_a_named_semaphore(site, folder, make
             assert first.stdout.readline() + run_checked(job, input="").stdout == "open\n" * 2
     finally:
         Path("/dev/shm", name).unlink(missing_ok=True)
+
+
+@pytest.mark.parametrize("options", [[], ["--space", "clocks"]], ids=["default", "named"])
+def test_a_forked_child_keeps_its_clocks(site, folder, options):
+    job = site.command(OLD, ["--spread-forks", "python3", "--nodes", f"host{USUAL}", *options], forking("""
+        before = time.monotonic()
+        wait(start(lambda: say(before < time.monotonic() < before + 9999)))
+    """, must_move=True))
+    assert run_checked([*in_network(site.network), *job], input="").stdout == "True\n"

@@ -51,13 +51,6 @@ def test_a_workers_own_file_takes_the_usual_calls(cluster, folder):
     """)
 
 
-def test_a_32_bit_program_moves_about_in_its_output(cluster, folder):
-    agree(cluster, folder, f"""
-        log = os.open("log", os.O_RDWR | os.O_CREAT | os.O_TRUNC)
-        say(wait(start("os.execv('{BIN.parent}/tests/spread/seeker32', ['seeker'])", lambda: os.dup2(log, 1))), os.pread(log, 999, 0))
-    """)
-
-
 @pytest.mark.parametrize("nests, write", [(False, "os.pwritev(plain, [b'worker'], 0, os.RWF_APPEND)"), (True, "os.write(appending, b'worker')")])
 def test_an_append_to_a_log_that_is_opened_again_overwrites_nothing(cluster, folder, nests, write):
     agree(cluster, folder, f"""
@@ -98,9 +91,11 @@ def test_large_writes_to_a_log_that_is_opened_again_stay_whole(cluster, folder):
 @pytest.mark.parametrize("file", ["2", "os.open('/dev/stderr', os.O_WRONLY)"])
 def test_a_large_write_counts_only_what_was_written(cluster, folder, file):
     agree(cluster, folder, f"""
-        import resource
         log = os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
-        say(wait(start("say(os.write(file := {file}, bytes(3000000)), os.lseek(file, 0, 1))", lambda: (os.dup2(log, 2), resource.setrlimit(resource.RLIMIT_FSIZE, (700000,) * 2)))))
+        say(wait(start('''
+        import resource
+        resource.setrlimit(resource.RLIMIT_FSIZE, (700000,) * 2); say(os.write(file := {file}, bytes(3000000)), os.lseek(file, 0, 1))
+        ''', lambda: os.dup2(log, 2))))
     """)
 
 
@@ -129,6 +124,16 @@ def test_a_close_gives_the_servers_error(cluster, folder):
             log = os.open("share/full", os.O_WRONLY | os.O_CREAT)
             wait(start("say(libc.close(os.dup(2)), os.write(2, b'x'), libc.close(2), ctypes.get_errno())", lambda: os.dup2(log, 2)))
         """)
+
+
+def test_a_servers_file_can_be_mapped_but_is_no_shared_memory(cluster, folder):
+    with mounted(folder / "share", folder / "store", "server:/store"):
+        (folder / "store/data").write_text("text")
+        done = cluster.job(master("""
+            os.dup2(os.open("share/data", os.O_RDONLY), 8); os.dup2(os.open("share/data", os.O_RDWR), 9)
+            wait(start("import mmap; say(mmap.mmap(8, 0, prot=1)[:], mmap.mmap(9, 0, mmap.MAP_PRIVATE)[:], libc.mmap(None, 4, 3, 1, 9, 0))"))
+        """), "--loose-files")
+    assert (done.stdout, places(folder)) == ("b'text' b'text' -1\n", ["away"]) and "cannot map" in done.stderr
 
 
 def test_a_worker_that_cannot_start_elsewhere_comes_home_with_its_log(cluster, folder):
@@ -197,75 +202,14 @@ def test_a_worker_counts_its_unread_input(cluster, folder):
     """)
 
 
-SUBMIT = """
-        import struct
-        context, text, event = ctypes.c_long(), ctypes.create_string_buffer(b"abc"), (ctypes.c_long * 4)()
-        assert libc.syscall(206, 1, ctypes.byref(context)) == 0
-        def submit(writes, file, offset):
-            request = ctypes.c_char_p(struct.pack("16xHxxI3Q16x", writes, file, ctypes.addressof(text), 2, offset))
-            if libc.syscall(209, context, 1, ctypes.byref(request)) != 1: return say("refused")
-            say(libc.syscall(208, context, 1, 1, event, None), event[2], text.value)"""
-
-
-def test_asynchronous_requests_have_their_own_offsets(cluster, folder):
-    agree(cluster, folder, f"""
-        with open("data", "w") as file: file.write("0123456789")
-        log = os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
-        wait(start('''{SUBMIT}
-        say(os.read(0, 1)); submit(0, 0, 5); submit(1, 9, 3); submit(0, 0, 0); submit(0, 0, 11); os.write(9, b"!")
-        with open("data", "a") as file: file.write("more")
-        submit(0, 0, 11); say(os.read(0, 1))
-        ''', lambda: (os.dup2(os.open("data", 0), 0), os.dup2(log, 9))))
-        say(open("log", "rb").read())
-    """)
-
-
-@pytest.mark.parametrize("first", ["pass", pytest.param("import _thread; _thread.start_new_thread(libc.pause, ())", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue: spread-file-lacks-calls"))], ids=["alone", "with_threads"])
-def test_asynchronous_requests_move_a_pipes_bytes(cluster, folder, first):
-    agree(cluster, folder, f"""
-        out, into = os.pipe(); os.write(into, b"01234"); os.close(into)
-        wait(start('''{SUBMIT}
-        {first}; submit(0, 0, 0); submit(1, 1, 0); say(os.read(0, 2)); submit(0, 0, 0); submit(0, 0, 0)''', lambda: os.dup2(out, 0)))
-    """)
-
-
-def test_a_request_that_the_ring_has_no_room_for_takes_nothing_from_a_pipe(cluster, folder):
-    agree(cluster, folder, f"""
-        out, into = os.pipe(); os.write(into, b"0123456789"); os.close(into)
-        wait(start('''{SUBMIT}
-        def submit_all(*files):
-            requests = [struct.pack("20xI2Q24x", file, ctypes.addressof(text), 2) for file in files]
-            return libc.syscall(209, context, len(files), (ctypes.c_char_p * len(files))(*requests))
-        null = os.open("/dev/null", 0); say(submit_all(null, 0, 0, 99, 0), text.value)
-        while submit_all(*[null] * 99) > 0: pass
-        say(submit_all(0), ctypes.get_errno(), read_all(0))''', lambda: (os.dup2(out, 0), os.sched_setaffinity(0, [min(os.sched_getaffinity(0))]))))
-    """)
-
-
-def test_a_worker_copies_ranges_of_its_files(cluster, folder):
-    agree(cluster, folder, """
-        os.system("seq 300000 >data; : >log; : >own")
-        wait(start('''
-        data, own, at, to = os.open("data", 0), os.open("own", os.O_WRONLY), ctypes.c_long(7), ctypes.c_long(99)
-        def show(result): say(result, result < 0 and ctypes.get_errno(), at, to, [os.lseek(each, 0, 1) for each in (0, 9, data, own)])
-        for source, sink in ((0, 9), (data, 9), (0, own), (0, 1), (9, own), (0, 8)):
-            for size in (0, 10, 1200000):
-                show(libc.copy_file_range(source, None, sink, None, size, 0))
-                show(libc.copy_file_range(source, ctypes.byref(at), sink, ctypes.byref(to), size // 2, 0))
-        out, into = os.pipe(); os.write(into, b"ab"); show(libc.splice(out, None, 9, ctypes.byref(to), 9, 0))
-        ''', lambda: [os.dup2(os.open(name, flags), number) for name, flags, number in (("data", 0, 0), ("log", 1, 9), ("log", 1 | os.O_APPEND, 8))]))
-        os.system("cksum log own")
-    """)
-
-
 def test_a_worker_changes_its_limit_on_file_sizes(cluster, folder):
     agree(cluster, folder, """
         wait(start('''
         import resource
         for limit in (3, 8, -1):
             resource.setrlimit(resource.RLIMIT_FSIZE, (limit, -1))
-            say(os.write(9, bytes(10)), libc.ftruncate(9, 99))
+            results = os.write(9, bytes(10)), libc.ftruncate(9, 99)
+            resource.setrlimit(resource.RLIMIT_FSIZE, (-1, -1)); say(*results)
         ''', lambda: os.dup2(os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC), 9)))
     """)
 
@@ -305,18 +249,6 @@ def test_a_workers_buffers_may_be_untouched_mappings_of_its_input(cluster, folde
     """)
 
 
-def test_a_loose_file_for_reading_and_writing_keeps_its_offset(cluster, folder):
-    agree(cluster, folder, """
-        with open("data", "w") as file: file.write("0123456789")
-        def prepare():
-            os.dup2(os.open("data", os.O_RDWR), 20); os.dup2(20, 21); os.lseek(20, 4, 0)
-        os.dup2(os.open("data", os.O_WRONLY | os.O_APPEND), 22)
-        wait(start("say(os.read(20, 2), os.read(21, 1)); os.write(20, b'x'); os.write(22, b'end')", prepare))
-        os.write(22, b"!")
-        say(open("data").read())
-    """, "--loose-files")
-
-
 def test_ftok_gives_a_forwarded_file_its_real_key(cluster, folder):
     agree(cluster, folder, """
         open("data", "w").close()
@@ -348,26 +280,10 @@ def test_a_loose_file_is_shared_memory_within_one_machine(cluster, folder):
     """, "--loose-files")
 
 
-def test_a_lock_on_a_loose_file_outlasts_the_worker_that_took_it(cluster, folder):
+def test_a_lock_on_a_shared_file_outlasts_the_worker_that_took_it(cluster, folder):
     agree(cluster, folder, """
         os.dup2(os.open("lock", os.O_WRONLY | os.O_CREAT), 9)
         say(wait(start("say(libc.flock(9, 2))")), libc.flock(os.open("lock", 0), 2 | 4))
-    """, "--loose-files")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: spread-record-locks-differ")
-def test_a_workers_record_lock_on_its_log_is_its_own(cluster, folder):
-    agree(cluster, folder, """
-        log = os.open("log", os.O_WRONLY | os.O_CREAT)
-        wait(start("say(libc.lockf(9, 2, 0), libc.lockf(os.open('log', os.O_WRONLY), 2, 0))", lambda: os.dup2(log, 9)))
-    """)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: spread-file-lacks-calls")
-def test_a_worker_copies_its_input_to_a_log_that_it_has_opened_again(cluster, folder):
-    agree(cluster, folder, """
-        wait(start("say(libc.sendfile(os.open('/dev/fd/9', os.O_WRONLY), 0, None, 5))",
-                   lambda: (os.dup2(os.open("worker", 0), 0), os.dup2(os.open("log", os.O_WRONLY | os.O_CREAT), 9))))
     """)
 
 
@@ -387,4 +303,30 @@ def test_a_write_that_is_synced_leaves_no_dirty_page(cluster, folder, write):
         pid = start_ready("text, again = bytes(9000), os.open('/dev/stderr', os.O_WRONLY); {write}; ready(); pause()", lambda: os.dup2(log, 2))
         cachestat, counts = 451, (ctypes.c_long * 5)()
         say(libc.syscall(cachestat, log, (ctypes.c_long * 2)(), counts, 0), counts[1]); os.kill(pid, SIGKILL); wait(pid)
+    """)
+
+
+def test_an_append_to_a_log_that_is_opened_again_ends_at_its_end(cluster, folder):
+    agree(cluster, folder, """
+        log = os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND)
+        pid = start_ready('''
+        again = os.open("/dev/stderr", os.O_WRONLY | os.O_APPEND); ready(); sigwait([SIGRTMIN])
+        say(os.write(again, b"worker"), os.lseek(again, 0, os.SEEK_CUR))
+        ''', lambda: os.dup2(log, 2))
+        os.write(log, b"master"); os.kill(pid, SIGRTMIN); wait(pid)
+    """)
+
+
+def test_an_append_during_a_mapping_stays_within_its_limit(cluster, folder):
+    agree(cluster, folder, """
+        log = os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND)
+        wait(start('''
+        import resource
+        resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 20, 1 << 20))
+        reading, appending = os.open("/dev/stderr", 0), os.open("/dev/stderr", os.O_WRONLY | os.O_APPEND)
+        if not (child := os.fork()):
+            for _ in range(300): os.write(2, b"a"); libc.mmap(None, 1, 1, 2, reading, 0)
+            os._exit(0)
+        say({libc.write(appending, b"b", 1) for _ in range(300)}, wait(child))
+        ''', lambda: os.dup2(log, 2)))
     """)

@@ -283,6 +283,7 @@ def test_a_habit_works_as_on_one_machine(cluster, folder, habit):
 def test_a_worker_that_is_killed_as_it_is_diverted_says_nothing(cluster, folder):
     """pidfd_send_signal goes straight to the kernel, so it can fall between two of the tracer's steps."""
     done = cluster.job(master("""
+        wait(start(""))  # or else the job would rightly say that none was spread
         os.mkdir("other"); os.symlink("/bin/sleep", "other/worker")
         def look(name):
             with open(f"/proc/{pid}/{name}", "rb", 0) as file: return file.read()
@@ -295,12 +296,12 @@ def test_a_worker_that_is_killed_as_it_is_diverted_says_nothing(cluster, folder)
     assert (done.stdout, done.stderr) == ("9\n" * 100, "")
 
 
-def test_workers_with_loose_files_share_an_offset(cluster, folder):
+def test_workers_share_an_inputs_offset(cluster, folder):
     (folder / "data").write_text("0123456789")
     done = cluster.job(master("""
         os.dup2(os.open("data", os.O_RDONLY), 9); os.read(9, 3)
         for _ in range(2): wait(start("say(os.read(9, 2))"))
-    """), "--loose-files")
+    """))
     assert (done.stdout, places(folder)) == ("b'34'\nb'56'\n", ["away"] * 2)
 
 

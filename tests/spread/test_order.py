@@ -1,8 +1,7 @@
 """Signals, data, calls and ends keep one order between a worker and its origin, on a network with delay."""
 
 import pytest
-from jobs import SpreadCluster, agree
-from weather import Weather
+from jobs import agree
 
 JOBS = {
     "signals_come_before_the_end_of_input": """
@@ -136,6 +135,15 @@ JOBS = {
             say(os.getpgid(pid) == leader); os.killpg(leader, SIGKILL); wait(leader)
             libc.killpg(pid, SIGUSR1); say(wait(pid))
     """,
+    "a_worker_that_leaves_its_session_still_reads_its_terminal": """
+        os.setsid() if not os.fork() else os._exit(os.wait()[1])
+        signal(SIGHUP, SIG_IGN); keys, terminal = os.openpty(); libc.ioctl(terminal, 0x540e, 0)
+        if not (leader := os.fork()): pause()
+        os.setpgid(leader, 0)
+        pid = start_ready("os.setsid(); ready(); say(os.read(0, 99))",
+                          lambda: (os.setpgid(0, leader), os.dup2(terminal, 0), signal(SIGTTIN, SIG_DFL)))
+        os.killpg(leader, SIGKILL); wait(leader); os.write(keys, b"typed\\n"); say(wait(pid, os.WUNTRACED))
+    """,
     "a_master_signals_the_group_that_getpgid_gives_for_its_worker": """
         os.setpgrp(); pthread_sigmask(SIG_BLOCK, [SIGUSR1, SIGUSR2])
         pid = start_ready('''
@@ -157,6 +165,26 @@ JOBS = {
         os.setpgid(leader, 0)
         pid = start_ready("os.fork() or pause(); os.setpgrp(); ready(); say(os.wait()[1])", lambda: os.setpgid(0, leader))
         os.killpg(leader, SIGKILL); wait(leader); say(wait(pid))
+    """,
+    "the_old_group_still_signals_and_stops_only_the_child_that_is_left_in_it": """
+        pthread_sigmask(SIG_BLOCK, [SIGUSR1, SIGUSR2, SIGTERM])
+        if not (leader := os.fork()): say(sigwait([SIGUSR2])); os._exit(0)
+        os.setpgid(leader, 0)
+        pid = start_ready('''
+        if not (child := os.fork()): sigwait([SIGUSR1]); os.kill(0, SIGUSR2); sigwait([SIGUSR2]); sigwait([SIGTERM]); os._exit(3)
+        os.setpgrp(); ready(); status = os.waitpid(child, os.WUNTRACED)[1]; ready()
+        say(status, os.wait()[1], sigpending())''', lambda: os.setpgid(0, leader))
+        os.killpg(leader, SIGUSR1); wait(leader); os.killpg(leader, SIGSTOP); sigwait([SIGRTMIN])
+        os.killpg(leader, SIGTERM); os.killpg(leader, SIGCONT); say(wait(pid))
+    """,
+    "a_worker_joins_its_childs_group": """
+        if not (leader := os.fork()): pause()
+        os.setpgid(leader, 0)
+        pid = start_ready('''
+        pthread_sigmask(SIG_BLOCK, [SIGUSR1])
+        if not (child := os.fork()): os._exit(sigwait([SIGUSR1]))
+        os.setpgid(child, 0); os.setpgid(0, child); ready(); say(sigwait([SIGUSR1]), os.wait()[1])''', lambda: os.setpgid(0, leader))
+        os.killpg(leader, SIGKILL); wait(leader); os.killpg(os.getpgid(pid), SIGUSR1); say(wait(pid))
     """,
     "an_orphaned_group_gets_no_sigcont": """
         os.setsid() if not os.fork() else os._exit(os.wait()[1])
@@ -181,16 +209,8 @@ JOBS = {
 }
 
 
-@pytest.fixture(scope="module")
-def delayed():
-    with SpreadCluster(nodes=4) as made, Weather(made, "--delay-ms=1"):
-        yield made
-
-
 OPEN = {"an_orphaned_group_gets_no_sigcont":
-        pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: spread-tstp-stops-orphan"),
-        "a_worker_leaves_its_child_in_the_old_group":
-        pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: spread-old-group-kills")}
+        pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: spread-tstp-stops-orphan")}
 
 
 @pytest.mark.parametrize("job", [pytest.param(job, marks=OPEN.get(job, ())) for job in JOBS])
@@ -253,7 +273,6 @@ def test_a_dead_writers_last_write_comes_before_its_lock_is_free(delayed, folder
     """)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: spread-dead-holders-write-lands-late")
 def test_so_it_does_before_a_file_announces_the_end_of_one_that_has_made_no_call(delayed, folder):
     agree(delayed, folder, STALL + """
         go = libc.semget(0, 1, 0o600); os.dup2(os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC), 9)
@@ -276,8 +295,7 @@ def test_a_dead_reader_takes_no_later_input(delayed, folder):
     """)
 
 
-@pytest.mark.parametrize("signals", ["[SIGKILL]", "[SIGTERM, SIGCONT]", pytest.param("[SIGUSR1, SIGCONT]", marks=pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="known issue: spread-stopped-worker-takes-input"))])
+@pytest.mark.parametrize("signals", ["[SIGKILL]", "[SIGTERM, SIGCONT]", "[SIGUSR1, SIGCONT]"])
 @pytest.mark.parametrize("call", ["os.read(0, 9)", "os.write(2, b'late')"])
 def test_a_worker_that_is_stopped_and_then_ended_moves_no_more_bytes(cluster, folder, call, signals):
     agree(cluster, folder, f"""
@@ -319,7 +337,7 @@ def test_a_killed_readers_large_read_is_not_taken_back(delayed, folder):
         while os.lseek(0, 0, os.SEEK_CUR) == 0: time.sleep(.001)
         os.kill(child, SIGKILL); say(wait(child), os.pread(0, 1, 0), os.lseek(0, 0, os.SEEK_CUR))
         ''', lambda: os.dup2(os.open("data", os.O_RDONLY), 0)))
-    """, "--loose-files")
+    """)
 
 
 def test_repeated_sigconts_starve_no_write(delayed, folder):
@@ -340,4 +358,16 @@ def test_repeated_sigconts_starve_no_write(delayed, folder):
             if os.path.getsize("taken") < sent: time.sleep(.0001)
             else: pidfd_send_signal(handle, SIGCONT); sent += 1
         say(os.path.getsize("log")); os.kill(pid, SIGKILL); wait(pid)
+    """)
+
+
+@pytest.mark.parametrize("close", ["os.close(0)", "os.fork() or (os.read(0, 1), os._exit(0)); os.close(0); os.write(2, b'.'); os.wait()"], ids=["close", "exit"])
+def test_a_semop_follows_the_closes_before_it(delayed, folder, close):
+    agree(delayed, folder, f"""
+        gate = libc.semget(0, 1, 0o600)
+        for _ in range(5):
+            (out, into), (results, report) = os.pipe(), os.pipe(); os.set_blocking(results, False)
+            pid = start(f"{close}; os.close(1); semop({{gate}}, 1); pause()", lambda: (os.dup2(out, 0), os.dup2(report, 1), os.dup2(into, 2)))
+            os.close(out); os.close(report); take(gate)
+            say(libc.write(into, b"task", 4), libc.read(results, bytes(1), 1)); os.kill(pid, SIGKILL); wait(pid)
     """)

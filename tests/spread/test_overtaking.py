@@ -4,7 +4,7 @@ import os
 from signal import SIGKILL
 
 import pytest
-from jobs import SpreadCluster, agree, free_runners, master
+from jobs import SpreadCluster, agree, build, free_runners, master
 from localcluster import run_checked
 from weather import Weather
 
@@ -32,7 +32,6 @@ def test_a_file_is_closed_only_when_its_splice_ends(cluster, folder):
     """)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="known issue: spread-faulting-read-skips")
 def test_a_read_into_bad_memory_moves_the_offset_only_forwards(cluster, folder):
     agree(cluster, folder, """
         with open("data", "wb") as file: file.truncate(64 << 20)
@@ -71,7 +70,6 @@ def test_a_repeated_signal_starves_no_write(cluster, folder, signal):
     """)
 
 
-@pytest.mark.xfail(strict=False, raises=(AssertionError, pytest.fail.Exception), reason="known issue: spread-stopped-reader-pins-page")
 @pytest.mark.parametrize("file", ["0", "os.open('/dev/stdin', 0)"], ids=["inherited", "again"])
 def test_a_stopped_reader_holds_no_page_of_its_segment(cluster, folder, file):
     agree(cluster, folder, f"""
@@ -107,7 +105,6 @@ def test_a_short_read_takes_only_what_fits_its_memory(cluster, folder, read):
     """)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="known issue: spread-stopped-reader-stores-late")
 def test_a_stopped_reader_changes_its_segment_no_more(cluster, folder):
     agree(cluster, folder, """
         size = 256 << 10
@@ -163,3 +160,38 @@ def test_a_runner_can_be_killed_while_its_worker_writes_from_a_mapped_input(clus
     except BaseException:
         free_runners(cluster, folder)
         raise
+
+
+FILTER = r"""
+    #include <errno.h>
+    #include <pthread.h>
+    #include <signal.h>
+    #include <stdlib.h>
+    #include <unistd.h>
+    static char text[2500000];
+    static void ignore(int) {}
+    static void* disturb(void*) {
+      for (char byte;; usleep(3000)) if (close(dup(0)), pread(8, &byte, 1, 3) != 1 || byte != '\n') abort();
+    }
+    int main(int restarts, char**) {
+      sigaction(SIGALRM, &(struct sigaction){.sa_handler = ignore, .sa_flags = --restarts ? SA_RESTART : 0}, 0), ualarm(7000, 7000);
+      pthread_create(&(pthread_t){0}, 0, disturb, 0);
+      for (long size; (size = read(0, text, 1 + rand() % (rand() % 9 ? 70000 : sizeof text))) != 0;) {
+        if (size < 0 ? errno != EINTR || restarts : write(9, text, size) != size) return 1;
+        for (long done = 0, more; done < size; done += more < 0 ? 0 : more)
+          if ((more = write(1, text + done, size - done)) < 0 && (errno != EINTR || restarts)) return 2;
+      }
+    }
+"""
+
+
+@pytest.mark.parametrize("link, job", [("", "cat data | ./worker"), ("", "<data ./worker restarts"), ("-static", "cat data | ./worker restarts"),
+                                       ("-static", "<data ./worker")])
+def test_a_filter_loses_and_repeats_nothing_through_signals_and_stops(cluster, folder, link, job):
+    build(FILTER, link + " -std=gnu2x")
+    done = cluster.job(["bash", "-c", f"""
+        seq 600000 >data; exec 5> >(cat >copy); copier=$!
+        {job} 8<data 9>log >&5 & exec 5>&-
+        while kill -STOP $! 2>/dev/null; do sleep .02; kill -CONT $! 2>/dev/null; sleep .05; done
+        wait $! && wait $copier && cmp data log && cmp data copy && echo same"""], check=False)
+    assert (done.stdout, done.stderr) == ("same\n", "")

@@ -1,10 +1,7 @@
 """Each call on a forwarded pipe or terminal is made on the real one, and gives its result. The kernel is the judge."""
 
-import errno
-
 import pytest
-from jobs import agree, build_32_bit, master, places
-from localcluster import BIN
+from jobs import agree
 
 
 @pytest.mark.parametrize("keeps_it", [False, True], ids=["own", "shared"])
@@ -38,13 +35,12 @@ def test_a_worker_sees_its_pipes_as_they_are_now(cluster, folder):
     """)
 
 
-@pytest.mark.parametrize("options", [[], ["--fast-pipes"]], ids=["exact", "fast"])
-def test_a_worker_enlarges_the_real_pipe(cluster, folder, options):
+def test_a_worker_enlarges_the_real_pipe(cluster, folder):
     agree(cluster, folder, """
         out, into = os.pipe()
         pid = start("say(libc.fcntl(9, 1031, 1 << 19), os.write(9, bytes(400000)))", lambda: os.dup2(into, 9))
         os.close(into); say(len(read_all(out)), wait(pid), libc.fcntl(out, 1032))
-    """, *options)
+    """)
 
 
 def test_what_fits_in_a_pipe_needs_no_reader(cluster, folder):
@@ -131,98 +127,46 @@ def test_a_pipe_that_was_opened_by_its_path_holds_up_no_signal(cluster, folder):
     """)
 
 
-SINKS = {
-    "own_pipe": ("back, sink = os.pipe()", "say(os.read(back, 99))"),
-    "own_file": ("sink = os.open('copy', os.O_WRONLY | os.O_CREAT | os.O_TRUNC)", "say(open('copy').read())"),
-    "forwarded_pipe": ("sink = 1", "say()"),
-    "forwarded_file": ("sink = 9", "say(open('log').read())"),
-}
-
-
-@pytest.mark.parametrize("make, show", SINKS.values(), ids=SINKS)
-def test_a_worker_splices_its_input(cluster, folder, make, show):
-    agree(cluster, folder, f"""
-        out, into = os.pipe(); os.write(into, b"abcdefgh")
-        with open("data", "w") as file: file.write("0123456789")
-        wait(start('''
-        {make}; at = ctypes.c_long(6); results = []
-        for call in (lambda: libc.splice(0, None, sink, None, 3, 0), lambda: libc.tee(0, sink, 2, 0), lambda: libc.sendfile(sink, 0, None, 1),
-                     lambda: libc.sendfile(sink, 8, None, 2), lambda: libc.sendfile(sink, 8, ctypes.byref(at), 99),
-                     lambda: libc.splice(8, None, sink, None, 3, 0), lambda: libc.splice(0, None, 77, None, 1, 0)):
-            results.append(result if (result := call()) >= 0 else -ctypes.get_errno())
-        {show}; say(results, at.value, os.lseek(8, 0, 1))''',
-        lambda: (os.dup2(out, 0), os.dup2(os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC), 9), os.dup2(os.open("data", 0), 8))))
-        say(os.read(out, 99))
-    """)
-
-
 def test_a_splice_waits_for_both_ends_and_loses_nothing(cluster, folder):
     agree(cluster, folder, """
         import shlex
-        os.system("seq 300000 >data; seq 300000 | " + shlex.join(words('''
+        os.system("seq 300000 >data; " + shlex.join(words('''
         import subprocess
         signal(SIGALRM, lambda *_: 0); setitimer(ITIMER_REAL, .003, .003)
-        total = subprocess.Popen("sleep .1; cksum", shell=True, stdin=-1); sink = total.stdin.fileno()
-        while os.splice(0, sink, 1 << 20): pass
-        while os.sendfile(sink, 8, None, 1 << 20): pass
-        total.communicate(); setitimer(ITIMER_REAL, 0); say(os.sendfile(os.open("/dev/null", os.O_WRONLY), 8, 5, 1 << 30))''')) + " 8<data")
+        numbers, data = subprocess.Popen("sleep .1; seq 300000", shell=True, stdout=-1), os.open("data", 0)
+        while os.splice(numbers.stdout.fileno(), 1, 1 << 20): pass
+        while os.sendfile(1, data, None, 1 << 20): pass
+        setitimer(ITIMER_REAL, 0)''')) + " | (sleep .3; cksum)")
     """)
 
 
-@pytest.mark.parametrize("sink", ["9", "os.open('small/own', os.O_WRONLY | os.O_CREAT)"], ids=["forwarded", "own"])
 @pytest.mark.parametrize("limit", [5000, -1], ids=["limit", "disk"])
-def test_a_splice_leaves_what_it_cannot_write(cluster, folder, small_disk, sink, limit):
+def test_a_splice_leaves_what_it_cannot_write(cluster, folder, small_disk, limit):
     agree(cluster, folder, f"""
-        out, into = os.pipe(); os.write(into, bytes(30000)); os.close(into)
         wait(start('''
         import resource
-        resource.setrlimit(resource.RLIMIT_FSIZE, ({limit}, -1)); sink = {sink}
-        while libc.splice(0, None, sink, None, 20000, 0) > 0: pass
-        say(ctypes.get_errno(), os.fstat(sink).st_size)
-        say(libc.splice(0, None, os.open("/dev/full", os.O_WRONLY), None, 9, 0), ctypes.get_errno())
-        ''', lambda: (os.dup2(out, 0), os.dup2(os.open("small/log", os.O_WRONLY | os.O_CREAT), 9))))
-        say(len(read_all(out))); os.system("truncate -s 0 small/*")
+        out, into = os.pipe(); os.write(into, bytes(30000)); os.close(into)
+        resource.setrlimit(resource.RLIMIT_FSIZE, ({limit}, -1))
+        while libc.splice(out, None, 9, None, 20000, 0) > 0: pass
+        say(ctypes.get_errno(), os.fstat(9).st_size, len(read_all(out)))
+        ''', lambda: os.dup2(os.open("small/log", os.O_WRONLY | os.O_CREAT), 9)))
+        os.remove("small/log")
     """)
 
 
-@pytest.mark.parametrize("rest", ["say(read_all(0))", pytest.param("pass", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue: spread-failed-splice-takes"))], ids=["worker", "master"])
-def test_the_bytes_of_a_splice_that_fails_unforeseen_can_be_read(cluster, folder, rest):
-    agree(cluster, folder, f"""
-        out, into = os.pipe(); os.write(into, b"abcdef"); os.close(into)
-        wait(start('''
-        sealed = os.memfd_create("", os.MFD_ALLOW_SEALING); libc.fcntl(sealed, 1033, 8)
-        say(libc.splice(0, None, sealed, None, 4, 0), ctypes.get_errno()); {rest}''', lambda: os.dup2(out, 0)))
-        say(read_all(out))
-    """)
-
-
-def test_a_splice_that_fails_between_forwarded_files_takes_nothing(cluster, folder):
+def test_a_splice_that_fails_unforeseen_takes_nothing(cluster, folder):
     agree(cluster, folder, """
-        out, into = os.pipe(); os.write(into, b"abcdef"); os.close(into)
         sealed = os.memfd_create("", os.MFD_ALLOW_SEALING | os.MFD_CLOEXEC); libc.fcntl(sealed, 1033, 8)
-        wait(start("say(libc.splice(0, None, 2, None, 4, 0), ctypes.get_errno())", lambda: (os.dup2(out, 0), os.dup2(sealed, 2))))
-        say(read_all(out))
+        wait(start('''
+        out, into = os.pipe(); os.write(into, b"abcdef"); os.close(into)
+        say(libc.splice(out, None, 2, None, 4, 0), ctypes.get_errno(), read_all(out))''', lambda: os.dup2(sealed, 2)))
     """)
 
 
-@pytest.mark.parametrize("sink", ["9", pytest.param("os.pipe()[1]", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue: spread-splice-comes-short"))], ids=["forwarded", "own"])
-def test_a_splice_fills_a_pipe_that_is_not_empty(cluster, folder, sink):
-    agree(cluster, folder, f"""
-        (out, into), (_, sink) = os.pipe(), os.pipe(); os.write(into, bytes(20000))
-        wait(start("os.write(sink := {sink}, b'.'); say(os.splice(0, sink, 30000))", lambda: (os.dup2(out, 0), os.dup2(sink, 9))))
-    """)
-
-
-def test_a_splice_that_waits_takes_nothing_for_a_reader_that_has_gone(cluster, folder):
+def test_a_splice_fills_a_pipe_that_is_not_empty(cluster, folder):
     agree(cluster, folder, """
-        out, into = os.pipe()
-        pid = start_ready('''
-        import threading
-        back, sink = os.pipe(); threading.Timer(.1, lambda: (os.close(back), ready())).start()
-        say(libc.splice(0, None, sink, None, 4, 0), ctypes.get_errno())''', lambda: os.dup2(out, 0))
-        os.write(into, b"abcdef"); say(wait(pid), os.read(out, 9))
+        _, sink = os.pipe()
+        wait(start("out, into = os.pipe(); os.write(into, bytes(20000)); os.write(9, b'.'); say(os.splice(out, 9, 30000))", lambda: os.dup2(sink, 9)))
     """)
 
 
@@ -236,17 +180,6 @@ def test_a_file_fills_a_pipe_and_then_waits_for_room_or_a_signal(cluster, folder
         signal(SIGALRM, lambda *_: 0); setitimer(ITIMER_REAL, .05, .05); send(); setitimer(ITIMER_REAL, 0)
         ready(); send()''', lambda: os.dup2(into, 9))
         os.close(out); say(wait(pid))
-    """)
-
-
-def test_a_32_bit_programs_output_is_there_when_a_file_announces_it(cluster, folder):
-    agree(cluster, folder, f"""
-        out, into = os.pipe(); os.set_blocking(out, False)
-        pid = start("os.execv('{BIN.parent}/tests/spread/writer32', ['writer'])", lambda: os.dup2(into, 1))
-        for _ in range(60):
-            while not os.path.exists("done"): pass
-            say(libc.read(out, text := ctypes.create_string_buffer(9), 9), text.raw); os.rmdir("done")
-        say(wait(pid))
     """)
 
 
@@ -288,11 +221,8 @@ def test_a_wait_for_a_pipe_that_was_opened_by_its_path_swallows_no_alarm(cluster
 
 SHORT_CALLS = {
     "vmsplice": "result = libc.vmsplice(9, (ctypes.c_char_p * 2)(bytes(200000), 200000), 1, 0) > 0",
-    "time_out": "import socket; ends = socket.socketpair(); ends[0].setsockopt(1, socket.SO_RCVTIMEO, bytes((ctypes.c_long * 2)(0, 50000)));"
-                "result = libc.splice(ends[0].fileno(), None, 9, None, 9, 0), ctypes.get_errno()",
-    "no_peer": "import socket; end = socket.socket(); result = libc.splice(end.fileno(), None, 9, None, 9, 0), ctypes.get_errno()",
     "end_at_the_limit": "import resource; resource.setrlimit(resource.RLIMIT_FSIZE, (2, -1)); out, into = os.pipe(); os.write(into, b'ab'); os.close(into);"
-                        "result = [libc.splice(out, None, 8, None, 9, 0) for _ in range(2)]",
+                        "result = [libc.splice(out, None, 8, None, 9, 0) for _ in range(2)]; resource.setrlimit(resource.RLIMIT_FSIZE, (-1, -1))",
 }
 
 
@@ -311,15 +241,6 @@ def test_a_runtime_that_unblocks_its_pipes_leaves_the_terminal_alone(cluster, fo
     """)
 
 
-def test_output_that_fits_a_pipe_fits_a_fast_one(cluster, folder):
-    agree(cluster, folder, """
-        import select
-        out, into = os.pipe()
-        pid = start_ready("[(os.write(1, bytes(5000)), time.sleep(.02)) for _ in range(10)]; ready(); os._exit(0)", lambda: os.dup2(into, 1))
-        say(len(select.select([os.pidfd_open(pid)], [], [], 30)[0])); os.close(into); read_all(out); wait(pid)
-    """, "--fast-pipes")
-
-
 def test_each_request_that_fills_an_emptied_pipe_is_an_edge(cluster, folder):
     agree(cluster, folder, """
         (orders, give), (results, deliver) = os.pipe(), os.pipe()
@@ -335,33 +256,61 @@ def test_each_request_that_fills_an_emptied_pipe_is_an_edge(cluster, folder):
     """)
 
 
-def test_a_closed_pipe_stays_readable_until_it_is_empty(cluster, folder):
-    build_32_bit("""enum { kRead = 3, kPoll = 168 }; static short entry[4] = {0, 0, 1}; char byte;
-        while (call(kPoll, (long)entry, 1, -1, 0, 0) && entry[3] & 1) call(kWrite, 1, (long)&byte, call(kRead, 0, (long)&byte, 1, 0, 0), 0, 0)""")
-    agree(cluster, folder, """
-        out, into = os.pipe(); os.write(into, b"0123456789"); os.close(into)
-        say(wait(start("os.execv('narrow', ['narrow'])", lambda: os.dup2(out, 0))))
+@pytest.mark.parametrize("close", ["os.close(0)", "os.dup2(1, 0)", "libc.close_range(0, 0, 0)"])
+def test_a_closed_input_takes_no_write_once_a_file_says_so(delayed, folder, close):
+    agree(delayed, folder, f"""
+        for _ in range(10):
+            out, into = os.pipe()
+            pid = start("{close}; os.mkdir('closed'); pause()", lambda: os.dup2(out, 0)); os.close(out)
+            while libc.rmdir(b"closed"): pass
+            say(libc.write(into, b"task", 4)); os.kill(pid, SIGKILL); wait(pid)
     """)
 
 
-@pytest.mark.parametrize("options", [[], ["--fast-pipes"]], ids=["exact", "fast"])
-@pytest.mark.parametrize("waiting", [b"", b"task"], ids=["empty", "readable"])
-def test_a_write_to_the_other_end_of_an_input_is_refused(cluster, folder, waiting, options):
-    """Linux would take these bytes, but the stand-in has no such end."""
-    done = cluster.job(master(f"""
-        out, into = os.pipe(); os.write(into, {waiting})
-        wait(start('''
-        def error(result): return result < 0 and ctypes.get_errno()
-        own, filled = os.pipe(); os.write(filled, b"kept")
-        part = (ctypes.c_size_t * 2)(ctypes.addressof(text := ctypes.create_string_buffer(5)), 5)
-        for mode in os.O_WRONLY, os.O_RDWR:
-            end = os.open("/dev/stdin", mode | os.O_NONBLOCK)
-            say(error(libc.write(end, text, 5)), error(libc.writev(end, part, 1)), error(libc.vmsplice(end, part, 1, 2)),
-                error(libc.splice(own, None, end, None, 4, 2)), error(libc.sendfile(end, os.open("worker", 0), None, 4)))
-        say(error(libc.write(0, text, 5)), os.read(own, 9))
-        ''', lambda: os.dup2(out, 0)))
+def test_an_output_pipe_that_is_opened_for_reading_gives_bytes(cluster, folder):
+    agree(cluster, folder, """
+        out, into = os.pipe(); os.write(into, b"token")
+        wait(start("say(libc.read(os.open('/dev/stdin', os.O_NONBLOCK), ctypes.create_string_buffer(9), 9))", lambda: os.dup2(into, 0)))
+    """)
+
+
+def test_an_input_pipe_that_is_opened_for_writing_takes_bytes(cluster, folder):
+    agree(cluster, folder, """
+        out, into = os.pipe()
+        wait(start("libc.write(os.open('/dev/stdin', os.O_WRONLY), b'token', 5)", lambda: os.dup2(out, 0)))
         os.close(into); say(read_all(out))
-    """), *options)
-    assert places(folder) == ["away"]
-    refusals = " ".join([str(errno.EOPNOTSUPP)] * 5)
-    assert done.stdout.splitlines() == [refusals, refusals, f"{errno.EBADF} b'kept'", str(waiting)]
+    """)
+
+
+def test_a_write_to_a_pipe_that_is_not_empty_is_an_edge(cluster, folder):
+    agree(cluster, folder, """
+        out, into = os.pipe(); os.write(into, b"a")
+        pid = start_ready('''
+        import select
+        events = select.epoll(); events.register(0, select.EPOLLIN | select.EPOLLET); events.poll(); events.poll(0)
+        ready(); sigwait([SIGRTMIN]); say(events.poll(0))
+        ''', lambda: os.dup2(out, 0))
+        os.write(into, b"b"); os.kill(pid, SIGRTMIN); wait(pid)
+    """)
+
+
+def test_a_read_of_a_terminal_times_out(cluster, folder):
+    agree(cluster, folder, """
+        keys, terminal = os.openpty(); os.dup2(terminal, 0); os.system("stty -icanon min 0 time 0")
+        wait(start("alarm(2); say(os.read(0, 1))"))
+    """)
+
+
+def test_a_read_is_restarted_in_a_child_that_has_moved_to_another_cgroup(cluster, folder):
+    agree(cluster, folder, """
+        out, into = os.pipe()
+        pid = start_ready('''
+        own = os.popen("findmnt -nt cgroup2 -o target").readline().strip() + open("/proc/self/cgroup").read().split("0::")[1].strip()
+        def join(cgroup):
+            with open(cgroup + "/cgroup.procs", "w") as members: members.write("0")
+        os.mkdir(inner := f"{own}/test{os.getpid()}"); join(inner)
+        signal(SIGALRM, lambda *_: 0); siginterrupt(SIGALRM, False); setitimer(ITIMER_REAL, .01, .01); ready()
+        say(libc.read(0, ctypes.create_string_buffer(9), 9)); setitimer(ITIMER_REAL, 0); join(own); os.rmdir(inner)
+        ''', lambda: os.dup2(out, 0))
+        time.sleep(.2); os.write(into, b"task"); say(wait(pid))
+    """)

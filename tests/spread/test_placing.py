@@ -15,10 +15,12 @@ from localcluster import BIN, eventually, run_checked
 
 AS_USER = ["setpriv", "--reuid=4321", "--regid=4321", "--clear-groups"]
 
+NEVER_RAN = "keyspan: --spread names {}, but the job started no such program that could be spread"
+
 OBSTACLES = {
     "is a socket": "import socket; os.dup2(socket.socketpair()[0].detach(), 9)",
     "only this machine has": "os.dup2(os.eventfd(0), 9)",
-    "whose offset it shares": "os.dup2(common, 9)",
+    "`ulimit -f`": "import resource; resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 20, -1))",
     "both reading and writing": "os.dup2(os.open('data', os.O_RDWR), 9)",
     "a named pipe": "os.mkfifo('orders'); os.dup2(os.open('orders', os.O_NONBLOCK), 0); os.set_blocking(0, True)",
     "a locked file": "os.dup2(os.open('data', os.O_RDWR), 9); libc.flock(9, 2)",
@@ -43,12 +45,13 @@ OBSTACLES = {
 @pytest.mark.parametrize("reason", OBSTACLES)
 def test_what_cannot_be_carried_runs_at_home_and_says_why(cluster, folder, reason):
     done = cluster.job(master(f"""
-        common = os.open("data", os.O_CREAT)
+        os.open("data", os.O_CREAT)
         def prepare(): {OBSTACLES[reason]}
         say(wait(start("os._exit(8 if sigpending() else 7)", prepare)) >> 8)
     """))
-    [message] = done.stderr.splitlines()
+    message, *at_the_end = done.stderr.splitlines()
     assert "runs on the node that started it" in message and reason in message
+    assert at_the_end == ([NEVER_RAN.format('"worker"')] if reason == "gains privileges" else [])  # it had no stand-in
     assert (done.stdout, places(folder)) == ("7\n", ["home"])
 
 
@@ -87,11 +90,55 @@ def test_slurms_allocation_is_the_default_list(cluster, folder):
     (["--spread", "worker", "--nodes", "node[1"], "not a list of nodes"),
     (["--spread", "worker", "--per-node", "0"], "--per-node"),
     (["--spread", "bin/"], "name a program"),
+    (["--spread", "migrate stack"], "separate names with commas"),
+    (["--spread", "migrate\nstack"], "separate names with commas"),
+    (["--spread", "sta*"], "no pattern"),
     (["--nodes", "node1"], "--spread"),
 ])
 def test_bad_options_are_refused(cluster, options, message):
     done = cluster.run([0, *options], ["echo", "ran"], check=False)
     assert done.returncode != 0 and not done.stdout and message in done.stderr
+
+
+@pytest.mark.parametrize("names", ["other, worker", "other,worker\r", " other , bin/worker\n"])
+def test_names_are_trimmed(cluster, folder, names):
+    (folder / "other").symlink_to("/bin/true")
+    done = cluster.run([0, "--spread", names, "--nodes", "node1"], master("os.system('./other'); wait(start('pass'))"))
+    assert (done.stderr, places(folder)) == ("", ["away"])
+
+
+def test_a_path_may_have_a_blank(cluster, folder):
+    (folder / "my worker").symlink_to("/usr/bin/python3")
+    done = cluster.run([0, "--spread", "./my worker", "--nodes", "node1"],
+                       master("os.spawnv(os.P_WAIT, './my worker', words('pass'))"))
+    assert (done.stderr, places(folder)) == ("", ["away"])
+
+
+def test_a_job_hears_at_its_end_which_names_never_ran(cluster, folder):
+    """Only a worker on another node starts `inner`."""
+    (folder / "inner").symlink_to("/bin/true")
+    code = """wait(start("os.system('./inner')")); say("KEYSPAN_OWN_PLAN" in os.environ)"""
+    done = cluster.run([0, "--spread", "worker,stak,inner,migrat", "--nodes", "node1"], master(code))
+    assert done.stderr == NEVER_RAN.format('"stak", "migrat"') + "\n"
+    assert (done.stdout, places(folder)) == ("False\n", ["away"])
+
+
+def test_a_job_hears_of_a_name_that_never_ran_while_another_job_runs(cluster, folder):
+    other = cluster.start(0, ["sh", "-c", "echo; read line"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    other.stdout.readline()
+    errors = cluster.job(["true"]).stderr
+    other.communicate("\n", timeout=60)
+    assert errors == NEVER_RAN.format('"worker"') + "\n"
+
+
+@pytest.mark.parametrize("adopts", [0, 1])
+def test_a_worker_stays_below_a_subreaper_which_gets_its_orphans_status(cluster, folder, adopts):
+    done = cluster.job(master(f"""
+        libc.prctl(36, 1, 0, 0, 0); libc.prctl(36, {adopts}, 0, 0, 0); gate = libc.semget(0, 1, 0o600)
+        wait(os.fork() or os._exit(wait(start(f"os.fork() or (take({{gate}}), os._exit(7))")))); semop(gate, 1)
+        if {adopts}: say(os.wait()[1] >> 8)
+    """))
+    assert ("subreaper" in done.stderr, done.stdout, places(folder)) == ((True, "7\n", ["home"]) if adopts else (False, "", ["away"]))
 
 
 def test_ps_shows_each_worker_once_where_it_runs_and_a_second_job_avoids_it(folder):
@@ -237,6 +284,14 @@ def test_a_workers_proc_hides_what_its_callers_does(cluster, folder):
 
     done = cluster.job(AS_USER + master("""wait(start("say('1' in os.listdir('/proc'))"))"""), preexec_fn=hide)
     assert (done.stdout, places(folder)) == ("False\n", ["away"])
+
+
+def test_a_job_hears_of_a_name_that_never_ran_while_another_job_runs(cluster, folder):
+    other = cluster.start(0, ["sh", "-c", "echo; read line"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    other.stdout.readline()
+    errors = cluster.job(["true"]).stderr
+    other.communicate("\n", timeout=60)
+    assert errors == NEVER_RAN.format('"worker"') + "\n"
 
 
 def test_a_worker_is_not_bound_to_its_agents_processors(folder):

@@ -1,7 +1,7 @@
 """One thread's dup2 changes a descriptor while other threads make calls on it."""
 
 import pytest
-from jobs import agree, free_runners, master, places
+from jobs import agree, build, free_runners, master, places
 from localcluster import run_checked
 
 THREADS = """
@@ -51,8 +51,7 @@ def threads(folder):
     run_checked("gcc -std=gnu2x -shared -fPIC -pthread -x c - -o threads.so".split(), input=THREADS)
 
 
-@pytest.mark.parametrize("first", ["os.dup(9)", pytest.param("os.open('data', 0)", marks=pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="known issue: spread-dup2-reads-zeros"))], ids=["forwarded", "own"])
+@pytest.mark.parametrize("first", ["os.dup(9)", "os.open('data', 0)"], ids=["forwarded", "own"])
 def test_input_that_moves_from_a_file_to_a_pipe_gives_no_zeros(cluster, folder, first):
     agree(cluster, folder, f"""
         with open("data", "wb") as data: data.write(b"f" * 65536)
@@ -82,7 +81,6 @@ def test_a_dup2_beside_sendfile_does_not_hang_the_runner(cluster, folder):
     assert output.split() == ["0"] and places(folder) == ["away"]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: spread-dup2-gives-espipe")
 def test_a_dup2_of_a_forwarded_file_fails_no_pread(cluster, folder):
     agree(cluster, folder, """
         with open("data", "wb") as data: data.write(b"f" * 16)
@@ -94,8 +92,29 @@ def test_a_dup2_of_a_forwarded_file_fails_no_pread(cluster, folder):
     """)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: spread-leaderless-splice-fails")
+def test_nor_does_it_in_a_static_program(cluster, folder):
+    build(THREADS + 'int main(void) { for (int i = 0; i < 100; ++i) if (dup2(open("data", 0), 7), redirect(7, 9, 0)) return 1; }', "-std=gnu2x -static")
+    assert cluster.job(["bash", "-c", "seq 99 >data; ./worker 9<data; echo $?"]).stdout == "0\n"
+
+
 def test_sendfile_works_after_the_first_thread_has_ended(cluster, folder):
     agree(cluster, folder, """
         say(wait(start('ctypes.CDLL("./threads.so").copy_after_first_thread()', lambda: os.dup2(os.open("log", os.O_WRONLY | os.O_CREAT), 9))))
     """)
+
+
+def test_an_exec_ends_threads_that_are_closing_a_pipe(cluster, folder):
+    build("""
+        #include <pthread.h>
+        #include <stdio.h>
+        #include <stdlib.h>
+        #include <unistd.h>
+        static void* copy(void*) { for (;;) close(dup(0)); }
+        int main(int, char** words) {
+          char left[9];
+          if (sprintf(left, "%d", atoi(words[1]) - 1), left[0] == '0') return puts("done") < 0;
+          for (int i = 0; i < 4; ++i) pthread_create(&(pthread_t){0}, 0, copy, 0);
+          usleep(2000), execl("./again", "again", left, NULL);
+        }
+    """, "-std=gnu2x")
+    assert cluster.job(["bash", "-c", "cp worker again; : | ./worker 150"]).stdout == "done\n"

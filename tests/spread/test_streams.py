@@ -127,11 +127,10 @@ def test_a_shared_output_is_the_same_file_by_every_way(cluster, folder):
 
 def test_a_failed_write_fails_in_the_worker(cluster, folder):
     agree(cluster, folder, """
-        import resource
         for handling in ("SIG_IGN", "SIG_DFL"):
             log = os.open("log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
-            say(wait(start(f"signal(SIGXFSZ, {handling}); say([libc.write(2, bytes(700), 700) for _ in range(3)], ctypes.get_errno())",
-                           lambda: (os.dup2(log, 2), resource.setrlimit(resource.RLIMIT_FSIZE, (1000, 1000))))) & 127)
+            say(wait(start(f"import resource; resource.setrlimit(resource.RLIMIT_FSIZE, (1000, 1000)); signal(SIGXFSZ, {handling});"
+                           "say([libc.write(2, bytes(700), 700) for _ in range(3)], ctypes.get_errno())", lambda: os.dup2(log, 2))) & 127)
     """)
 
 
@@ -196,11 +195,9 @@ def test_a_stop_reaches_every_thread_of_a_worker_that_is_writing(cluster, folder
     "os.write(os.dup2(9, 400), bytes(20000))",
     "os.writev(os.open('/dev/fd/9', os.O_WRONLY), [bytes(10000)] * 2)",
     "os.sendfile(9, os.open('worker', 0), 0, 4000)",
-    "os.splice(os.open('worker', 0), 9, 20000)",
     "own = os.pipe(); os.write(own[1], bytes(9000)); os.splice(own[0], 9, 20000)",
-    "own = os.pipe(); os.write(own[1], bytes(9000)); libc.tee(own[0], 9, 20000, 0)",
     "libc.vmsplice(9, (ctypes.c_char_p * 2)(bytes(9000), 9000), 1, 0)",
-], ids=["dup2", "open", "sendfile", "splice_file", "splice_pipe", "tee", "vmsplice"])
+], ids=["dup2", "open", "sendfile", "splice", "vmsplice"])
 def test_output_by_another_way_is_there_when_a_file_announces_it(cluster, folder, write):
     agree(cluster, folder, f"""
         out, into = os.pipe(); os.set_blocking(out, False)
@@ -272,11 +269,9 @@ def test_a_worker_in_the_background_stops_before_it_sets_its_terminals_modes(clu
     """)
 
 
-@pytest.mark.parametrize("change", ["", pytest.param("os.remove('log'); open('log', 'w')", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue: spread-file-lacks-calls"))], ids=["named", "replaced"])
-def test_a_worker_maps_a_forwarded_file(cluster, folder, change):
-    agree(cluster, folder, f"""
-        log = os.open("log", os.O_RDWR | os.O_CREAT); {change}
+def test_a_worker_maps_a_forwarded_file(cluster, folder):
+    agree(cluster, folder, """
+        log = os.open("log", os.O_RDWR | os.O_CREAT)
         wait(start("say(libc.mmap(None, 4096, 3, 1, 2, 0) == -1)", lambda: os.dup2(log, 2)))
     """)
 
@@ -321,7 +316,6 @@ def test_a_handler_interrupts_no_call_at_an_offset(cluster, folder):
 
 LOCKS = {
     "flock": ("libc.flock({}, 2)", "libc.flock({}, 2 | 4)", "libc.flock({}, 8)"),
-    "lockf": ("libc.lockf({}, 1, 0)", "libc.lockf({}, 2, 0)", "libc.lockf({}, 0, 0)"),
     "open_file": tuple(f"libc.fcntl({{}}, {command}, bytes([{kind}] + [0] * 31))" for command, kind in ((38, 1), (37, 1), (37, 2))),
 }
 
@@ -352,8 +346,7 @@ def test_a_workers_lock_on_its_log_excludes_others(cluster, folder, take, attemp
 
 @pytest.mark.parametrize("tell, hear", [
     pytest.param("say()", "os.read(out, 1)", id="pipe"),
-    pytest.param("os.mkdir('done')", "while libc.rmdir(b'done'): pass", id="file",
-                 marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: spread-close-unlocks-late")),
+    pytest.param("os.mkdir('done')", "while libc.rmdir(b'done'): pass", id="file"),
 ])
 def test_a_lock_is_free_when_its_files_close_is_announced(cluster, folder, tell, hear):
     agree(cluster, folder, f"""
@@ -368,32 +361,6 @@ def test_a_lock_is_free_when_its_files_close_is_announced(cluster, folder, tell,
             {hear}
             results.add(libc.flock(log, 2 | 4)); libc.flock(log, 8); semop(gate, 1)
         say(results, wait(pid))
-    """)
-
-
-def test_record_locks_have_ranges_and_belong_to_one_process(cluster, folder):
-    agree(cluster, folder, """
-        import fcntl, struct
-        log = os.open("log", os.O_RDWR | os.O_CREAT | os.O_TRUNC); os.write(log, bytes(100))
-        pid = start_ready('''
-        import fcntl, struct
-        def record(kind, start, length): return struct.pack("hhqqq", kind, 0, start, length, 0)
-        for lock in ((1, 10, 10), (0, 15, 10), (2, 12, 1)): fcntl.fcntl(2, fcntl.F_SETLK, record(*lock))
-        say(libc.lockf(2, 2, 3))
-        if not os.fork():
-            say([libc.fcntl(2, fcntl.F_SETLK, record(0, at, 1)) for at in range(8, 28)])
-            os._exit(say(struct.unpack("hhqqq", fcntl.fcntl(2, fcntl.F_GETLK, record(1, 20, 9)))[:4]) or 0)
-        os.wait(); ready(); pause()''', lambda: os.dup2(log, 2))
-        say([at for at in range(110) if libc.fcntl(log, fcntl.F_SETLK, struct.pack("hhqqq", 1, 0, at, 1, 0))])
-        os.kill(pid, SIGKILL); wait(pid)
-    """)
-
-
-def test_a_workers_record_lock_outlasts_its_childs_close(cluster, folder):
-    agree(cluster, folder, """
-        os.dup2(os.open("log", os.O_WRONLY | os.O_CREAT), 9)
-        pid = start_ready("libc.lockf(9, 1, 0); os.system('echo >&9; echo >>/dev/fd/9'); ready(); pause()")
-        say(libc.lockf(9, 2, 0)); os.kill(pid, SIGKILL); wait(pid)
     """)
 
 

@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 import pytest
-from jobs import SpreadCluster, master, places
+from jobs import SpreadCluster, build, master, places
 from localcluster import BIN, BareKernel, eventually, run_checked
 
 WORKERS = 8
@@ -204,3 +204,57 @@ def test_a_workers_children_end_with_its_runner(cluster, folder):
     os.kill(int(runner), signal.SIGKILL)
     assert job.stdout.readline() == "9\n"
     run_checked(["flock", "--timeout", 20, folder / "lock", "true"])
+
+
+@pytest.mark.parametrize("victim", ["node", "runner", "agent"])
+def test_a_crashed_workers_last_write_never_lands_after_its_lock_is_free(folder, victim):
+    """A debugger holds the stand-in, with that write in its socket, until the worker's undo."""
+    (folder / "config.toml").write_text("lease_ms = 8000" if victim == "agent" else "")  # longer than a stop waits for stuck programs
+    with SpreadCluster(4, ["--config", folder / "config.toml"]) as cluster:
+        job = cluster.start_job(master("""
+            import select
+            lock, go = (libc.semget(0, 1, 0o600) for _ in range(2)); os.dup2(os.open("log", os.O_WRONLY | os.O_CREAT), 9)
+            pid = start_ready(f"semop({lock}, 1, 0x1000); ready(); take({go}); os.pwrite(9, b'old', 0); pause()")
+            [socket] = [int(each) for each in os.listdir(f"/proc/{pid}/fd") if "socket" in os.readlink(f"/proc/{pid}/fd/{each}")][:1]
+            while libc.semctl(go, 0, 14) == 0: time.sleep(.001)
+            assert libc.ptrace(0x4206, pid, 0, 0) == libc.ptrace(0x4207, pid, 0, 0) == 0; wait(pid); semop(go, 1)
+            select.select([copy := libc.syscall(438, os.pidfd_open(pid), socket, 0)], [], []); os.close(copy); say("stalled")
+            semop(lock, 0); os.pwrite(9, b"new", 0); libc.ptrace(17, pid, 0, 0); say(wait(pid), open("log").read())
+        """), "--nodes", "node3")
+        assert job.stdout.readline() == "stalled\n"
+        agent = cluster.status()["local"][3]["agent_pid"]
+        runner = int(run_checked(["pgrep", "--parent", agent, "--full", "keyspan-spread"]).stdout)
+        if victim == "node":
+            cluster.drill("crash", 3)
+        else:
+            os.kill(*((runner, signal.SIGKILL) if victim == "runner" else (agent, signal.SIGTERM)))
+        assert job.communicate(timeout=60)[0] == "9 new\n"
+
+
+@pytest.mark.parametrize("link", ["", "-static"], ids=["dynamic", "static"])
+def test_a_freeze_cuts_no_long_write_short_and_ends_no_read(folder, link):
+    build("""
+        #include <stdio.h>
+        #include <unistd.h>
+        static char text[3000000];
+        int main(void) { fprintf(stderr, "%ld\\n", fork() ? write(1, text, sizeof text) : read(0, text, 9)); wait(0); }
+    """, link)
+    with SpreadCluster(nodes=3) as cluster:
+        job = cluster.start_job(master("""
+            import subprocess
+            job = subprocess.Popen("./worker", stdin=-1, stdout=-1, bufsize=0)
+            for size in 1000, 700000:
+                while size > 0: size -= len(job.stdout.read(size))
+                say("full")
+                while libc.rmdir(b"go"): time.sleep(.01)
+            while (size := size + len(job.stdout.read(65536))) < 2299000: pass
+            job.communicate(b"task")
+        """), "--nodes", "node2")
+        for _ in range(2):
+            assert job.stdout.readline() == "full\n"
+            cluster.drill("blackout")
+            eventually(lambda: cluster.ask_agent(2, "status")["frozen"])
+            cluster.drill("heal")
+            eventually(lambda: not cluster.ask_agent(2, "status")["frozen"])
+            (folder / "go").mkdir()
+        assert sorted(job.communicate(timeout=60)[0].split()) == ["3000000", "4"]

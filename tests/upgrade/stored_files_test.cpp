@@ -197,6 +197,24 @@ TEST_F(LogOf060, GivesItsSettingsAndTheMapThatItsWriterShowed) {
                           "node3 c81122dad70128b2 127.1.0.103:7460  #4 pids 112000+37000 heads 768 of 1536"));
 }
 
+struct LogOfFormat2 : StoredLog {
+  LogOfFormat2() : StoredLog("format-2") {}
+};
+
+// Its last node had crashed. The reason for that shares its byte with a relief.
+TEST_F(LogOfFormat2, GivesTheMapThatItsWriterShowed) {
+  EXPECT_EQ(state_.map.version, 13U);
+  EXPECT_THAT(members(),
+              ElementsAre("node0 dd726bb13f4f4f13 127.1.0.100:7460  #3 pids 75000+37000 heads 1023 of 2046",
+                          "node1 618c3549f0c42c94 127.1.0.101:7460  #1 pids 1000+37000 heads 1025 of 2049",
+                          "node2 bd1acd09f2c5963b 127.1.0.102:7460  #2 pids 38000+37000 heads 1024 of 2049",
+                          "node3 9ca47b39c92a7402 127.1.0.103:7460  #0 pids 0+0 heads 0 of 0"));
+  for (const auto& [node, member] : state_.map.members) {
+    EXPECT_EQ(member.expulsion, member.name == "node3" ? Expulsion::Silent : Expulsion::None);
+    EXPECT_EQ(member.relief, Relief::None);
+  }
+}
+
 TEST(StoredKey, GivesItsSecret) {
   const auto hmac = [](const char* release) {
     const auto secret =

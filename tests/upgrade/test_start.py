@@ -13,12 +13,23 @@ VOTERS = range(3)
 
 @pytest.mark.parametrize(
     "release, stored_map_version, pids",
-    [("0.1.0", 11, 4000), ("0.3.0", 8589934599, 4000), ("0.4.0", 14, 4000), ("0.5.0", 12, 4000), ("0.6.0", 4, 37000)],
+    [
+        ("0.1.0", 11, 4000),
+        ("0.3.0", 8589934599, 4000),
+        ("0.4.0", 14, 4000),
+        ("0.5.0", 12, 4000),
+        ("0.6.0", 4, 37000),
+        ("format-2", 13, 37000),
+    ],
 )
 def test_a_cluster_starts_from_the_files_of(tmp_path, release, stored_map_version, pids):
     with tarfile.open(Path(__file__).with_name(f"{release}.tar.xz")) as archive:
         for name in ("council.log", "cluster.key"):
             (tmp_path / name).write_bytes(archive.extractfile(name).read())
+    if release == "format-2":
+        with open(tmp_path / "council.log", "r+b") as log:
+            log.readline()
+            log.write(bytes(8))  # the birth time, which would show that this is a copy
     with LocalCluster(len(NODES)) as cluster:
         for node in NODES:
             cluster.drill("crash", node)

@@ -15,6 +15,8 @@ static const struct {
     {"request", row_request},
     {"lock", row_lock},
     {"lock-write", row_lock_write},
+    {"lock-section", row_lock_section},
+    {"contended-section", row_contended_section},
     {"contended-lock", row_contended_lock},
     {"contended-plain-lock", row_contended_plain_lock},
     {"barrier", row_barrier},

@@ -22,6 +22,8 @@ void row_request(void);
 
 void row_lock(void);
 void row_lock_write(void);
+void row_lock_section(void);
+void row_contended_section(void);
 void row_contended_lock(void);
 void row_contended_plain_lock(void);
 void row_barrier(void);

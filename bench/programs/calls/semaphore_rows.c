@@ -9,6 +9,9 @@ static int set, lock_flags = SEM_UNDO;
 static volatile int64_t* record;
 static int64_t rounds;
 
+enum { SECTION_WORDS = 4096 / sizeof(int) * 16 };
+static int* sums;
+
 static bool change(int index, int by, int flags) {
   return goes_on(semop(set, &(struct sembuf){index, by, flags}, 1), "semop");
 }
@@ -17,6 +20,14 @@ static bool lock_and_unlock(void) {
   if (!change(0, -1, lock_flags)) return false;
   if (record && (*record)++ != rounds++) job_fail("wrong answer: a stale record");
   return change(0, 1, lock_flags);
+}
+
+/* Adds to every word of 16 pages. */
+static bool sum_under_lock(void) {
+  if (!change(0, -1, SEM_UNDO)) return false;
+  for (size_t i = 0; i < SECTION_WORDS; i++) sums[i]++;
+  if (sums[0] != sums[SECTION_WORDS - 1] || sums[0] < ++rounds) job_fail("wrong answer: a stale sum");
+  return change(0, 1, SEM_UNDO);
 }
 
 /* Rank 0 counts the others in, and lets them out through two gates that take turns. */
@@ -79,6 +90,17 @@ void row_lock_write(void) {
 
 /* One rank of each node contends, and they are served in turn. */
 void row_contended_lock(void) { play(lock_and_unlock, leads_node(), 1, job.nodes); }
+
+void row_lock_section(void) {
+  sums = ipc_memory(SECTION_WORDS * sizeof *sums);
+  play(sum_under_lock, false, 1, 1);
+}
+
+/* The pages move with the lock. */
+void row_contended_section(void) {
+  sums = ipc_memory(SECTION_WORDS * sizeof *sums);
+  play(sum_under_lock, leads_node(), 1, job.nodes);
+}
 
 void row_contended_plain_lock(void) {
   lock_flags = 0;

@@ -27,7 +27,6 @@ static inline void fft_columns(float* re, float* im, long rows, long width, enum
     for (long k = 0; k < half; k++) {
       const float angle = sign * M_PI * k / half, c = cosf(angle), s = sinf(angle);
       for (long row = k; row < rows; row += 2 * half) {
-#pragma omp simd
         for (long a = row * width; a < (row + 1) * width; a++) {
           const long b = a + half * width;
           const float x = c * re[b] - s * im[b], y = s * re[b] + c * im[b];

@@ -14,6 +14,7 @@
 #include <time.h>
 #include <unistd.h>
 
+#include "handlers.h"
 #include "team.h"
 
 /* gfortran aligns its view of this to 32 bytes. */
@@ -28,6 +29,9 @@ static const char* variant;
 static uint64_t seed = 1, draws, balance;
 static double length = 1;
 static bool in_turn, pauses;
+
+static pid_t* children;
+static volatile sig_atomic_t running, failure;
 
 static double started, began, ended;
 static int64_t step_count;
@@ -134,6 +138,7 @@ static void pause_at(const char* mark) {
 }
 
 void job_begin(void) {
+  handlers_feed_watchdog();
   team_gather(0);
   pause_at("begin");
   began = job_now();
@@ -141,6 +146,7 @@ void job_begin(void) {
 }
 
 void job_end(int64_t steps) {
+  handlers_feed_watchdog();
   team_gather(0);
   ended = job_now();
   step_count = steps;
@@ -209,8 +215,12 @@ static void read_options(int argc, char** argv) {
   if (job.ranks > 10000) job_fail("takes at most 10000 ranks");
 }
 
-static _Noreturn void run_rank(int index) {
+static _Noreturn void run_rank(int index, const sigset_t* mask) {
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
   job.rank = in_turn ? index * job.nodes + job.node : job.node * job.ranks_per_node + index;
+  handlers_install(job.rank == 0 ? team_remove : NULL);
+  sigprocmask(SIG_SETMASK, mask, NULL);
+  handlers_feed_watchdog();
   team_join();
   rank_main();
   const uint64_t total = team_gather(balance);
@@ -222,22 +232,42 @@ static _Noreturn void run_rank(int index) {
   exit(0);
 }
 
-int main(int argc, char** argv) {
+static void note_end(pid_t child, int status) {
+  for (int index = 0; index < job.ranks_per_node; index++) {
+    if (children[index] == child) children[index] = 0;
+  }
+  running--;
+  if (!failure) failure = status;
+}
+
+/* They have two seconds to clean up, and are killed when this process ends. */
+static void stop_ranks(void) {
+  for (int index = 0; index < job.ranks_per_node; index++) {
+    if (children[index]) kill(children[index], SIGTERM);
+  }
+  signal(SIGALRM, SIG_DFL);
+  alarm(2);
+  while (wait(NULL) > 0) continue;
+}
+
+int job_main(int argc, char** argv) {
   started = job_now();
   read_options(argc, argv);
   bytes_in = job_allocate(job.nodes * sizeof *bytes_in);
   bytes_out = job_allocate(job.nodes * sizeof *bytes_out);
+  children = job_allocate(job.ranks_per_node * sizeof *children);
   team_prepare(address);
-  for (int index = 0; index < job.ranks_per_node; index++) {
-    if (job_must(fork(), "fork") == 0) {
-      prctl(PR_SET_PDEATHSIG, SIGKILL);
-      run_rank(index);
-    }
+  handlers_install(stop_ranks);
+  handlers_reap(note_end);
+  sigset_t all, usual;
+  sigfillset(&all);
+  sigprocmask(SIG_BLOCK, &all, &usual);
+  for (int index = 0; index < job.ranks_per_node; index++, running++) {
+    children[index] = job_must(fork(), "fork");
+    if (children[index] == 0) run_rank(index, &usual);
   }
-  for (int status; wait(&status) > 0;) {
-    if (WIFSIGNALED(status))
-      fprintf(stderr, "a rank on node %d: %s\n", job.node, strsignal(WTERMSIG(status)));
-    if (status != 0) return 1;
-  }
-  return 0;
+  while (running > 0 && !failure) sigsuspend(&usual);
+  if (WIFSIGNALED(failure))
+    fprintf(stderr, "a rank on node %d: %s\n", job.node, strsignal(WTERMSIG(failure)));
+  return failure != 0;
 }

@@ -1,7 +1,8 @@
 /* What every program here shares: its options, its ranks, its clock, and its report.
  *
- * The library has main(). It starts this node's ranks, and each runs rank_main(), which goes: set up,
- * job_begin(), work, job_end(), check. Rank 0 prints the report as one line of JSON. */
+ * The library has main(). It sets the handlers of handlers.h and starts this node's ranks. Each runs
+ * rank_main(), which goes: set up, job_begin(), work, job_end(), check. Rank 0 prints the report as one line
+ * of JSON. */
 #pragma once
 
 #include <stddef.h>
@@ -15,6 +16,7 @@ struct job {
 };
 extern struct job job;
 
+int job_main(int argc, char** argv);
 void rank_main(void);
 
 /* All ranks meet at both ends of the timed part. */

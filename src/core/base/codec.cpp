@@ -42,36 +42,39 @@ void Encoder::drain() {
   }
 }
 
-Decoder::Decoder(const Bytes& input, Format format) : InputArchive(this), format_(format), input_(input) {
-  begin_piece();
-}
+Decoder::Decoder(const Bytes& input, Format format) : format_(format), input_(input) { begin_piece(); }
 
 Decoder::Decoder(const Bytes& piece, size_t size, Refill refill) : Decoder(piece) {
-  if (piece.size() > size) throw cereal::Exception("overlong input");
+  if (piece.size() > size) throw MalformedInput("overlong input");
   after_piece_ = size - piece.size();
   refill_.emplace(refill);
 }
 
+// Most inputs are one chunk, and need no iterator.
 void Decoder::begin_piece() {
-  chunks_ = input_.chunk_begin();
-  chunk_ = input_.empty() ? absl::string_view() : *chunks_;
+  const auto flat = input_.TryFlat();
+  chunk_ = flat ? *flat : *(chunks_ = input_.chunk_begin());
   after_chunk_ = input_.size() - chunk_.size();
 }
 
 void Decoder::next_piece() {
   KS_CHECK(refill_);
   (*refill_)();
-  if (input_.size() > after_piece_) throw cereal::Exception("overlong input");
+  if (input_.size() > after_piece_) throw MalformedInput("overlong input");
   after_piece_ -= input_.size();
   begin_piece();
 }
 
 void Decoder::require(size_t size) const {
-  if (size > left()) throw cereal::Exception("truncated input");
+  if (size > left()) throw MalformedInput("truncated input");
 }
 
 Bytes Decoder::read_bytes(size_t size) {
   require(size);
+  if (size < kShareThreshold && size <= chunk_.size()) {
+    chunk_.remove_prefix(size);
+    return copy_bytes(chunk_.data() - size, size);
+  }
   if (size < kShareThreshold) {
     char small[kShareThreshold];
     read(small, size);

@@ -1,29 +1,28 @@
 #pragma once
 
-// Encodes structs that list their KS_FIELDS. Cereal walks the types; the two archives here share large
-// Bytes instead of copying them, and check every length against the input that is left. Enums are not
-// range-checked. Heavy to compile: include it from .cpp files.
+// Encodes structs that list their KS_FIELDS. Large Bytes are shared instead of copied, and every length is
+// checked against the input that is left. Enums are not range-checked. Files on disk use these bytes, so they
+// must never change: codec_test.cpp has a sample of each kind.
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
-#include <cereal/cereal.hpp>
-#include <cereal/types/array.hpp>
-#include <cereal/types/chrono.hpp>
-#include <cereal/types/deque.hpp>
-#include <cereal/types/list.hpp>
-#include <cereal/types/map.hpp>
-#include <cereal/types/optional.hpp>
-#include <cereal/types/set.hpp>
-#include <cereal/types/string.hpp>
-#include <cereal/types/utility.hpp>
-#include <cereal/types/variant.hpp>
-#include <cereal/types/vector.hpp>
+#include <array>
+#include <chrono>
 #include <cstring>
+#include <deque>
+#include <list>
+#include <map>
 #include <optional>
+#include <set>
+#include <stdexcept>
+#include <string>
 #include <type_traits>
+#include <utility>
+#include <variant>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/check.h"
@@ -37,21 +36,22 @@ inline constexpr size_t kShareThreshold = 512;
 // How integers are written. Compact ones take seven bits a byte, so that more calls fit a packet.
 enum class Format : uint8_t { Fixed, Compact };
 
-class Encoder : public cereal::OutputArchive<Encoder, cereal::AllowEmptyClassElision> {
+struct MalformedInput : std::runtime_error {
+  using runtime_error::runtime_error;
+};
+
+class Encoder {
  public:
   using Sink = absl::FunctionRef<void(Bytes)>;
 
-  explicit Encoder(Format format = Format::Fixed) : OutputArchive(this), format_(format) {}
+  explicit Encoder(Format format = Format::Fixed) : format_(format) {}
 
   // Gives its output to `sink` as it goes, in pieces of that size. finish() returns the last, never empty.
-  Encoder(size_t piece_size, Sink sink)
-      : OutputArchive(this), format_(Format::Fixed), piece_size_(piece_size), sink_(sink) {}
+  Encoder(size_t piece_size, Sink sink) : format_(Format::Fixed), piece_size_(piece_size), sink_(sink) {}
 
-  Format format() const { return format_; }
-  void write_compact(uint64_t value) {
-    if (sizeof(buffer_) - used_ < 10) spill();
-    for (; value >= 0x80; value >>= 7) buffer_[used_++] = static_cast<char>(value | 0x80);
-    buffer_[used_++] = static_cast<char>(value);
+  template <class... T>
+  void operator()(const T&... values) {
+    (put(values), ...);
   }
   void write(const void* data, size_t size) {
     if (size > sizeof(buffer_) - used_) return write_through(data, size);
@@ -62,6 +62,15 @@ class Encoder : public cereal::OutputArchive<Encoder, cereal::AllowEmptyClassEli
   Bytes finish();
 
  private:
+  template <class T>
+  void put(const T& value);
+  template <class T>
+  void put_items(const T& items);
+  void write_compact(uint64_t value) {
+    if (sizeof(buffer_) - used_ < 10) spill();
+    for (; value >= 0x80; value >>= 7) buffer_[used_++] = static_cast<char>(value | 0x80);
+    buffer_[used_++] = static_cast<char>(value);
+  }
   void write_through(const void* data, size_t size);
   void spill();
   void drain();
@@ -74,8 +83,8 @@ class Encoder : public cereal::OutputArchive<Encoder, cereal::AllowEmptyClassEli
   char buffer_[2048];
 };
 
-// Throws cereal::Exception on malformed input.
-class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElision> {
+// Throws MalformedInput.
+class Decoder {
  public:
   explicit Decoder(const Bytes& input, Format format = Format::Fixed);
 
@@ -83,16 +92,9 @@ class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElis
   using Refill = absl::FunctionRef<void()>;
   Decoder(const Bytes& piece, size_t size, Refill refill);
 
-  Format format() const { return format_; }
-  uint64_t read_compact() {
-    uint64_t value = 0;
-    for (int shift = 0; shift < 64; shift += 7) {
-      uint8_t byte = 0;
-      read(&byte, 1);
-      value |= uint64_t{byte & 0x7fU} << shift;
-      if (byte < 0x80) return value;
-    }
-    throw cereal::Exception("endless integer");
+  template <class... T>
+  void operator()(T&... values) {
+    (take(values), ...);
   }
   void read(void* data, size_t size) {
     if (size > chunk_.size()) return read_across(static_cast<char*>(data), size);
@@ -104,6 +106,28 @@ class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElis
   void require(size_t size) const;
 
  private:
+  template <class T>
+  void take(T& value);
+  template <class T>
+  void take_items(T& items);
+  template <class T, size_t... N>
+  void take_alternative(T& value, std::index_sequence<N...>);
+  template <class T>
+  T next() {
+    T value{};
+    take(value);
+    return value;
+  }
+  uint64_t read_compact() {
+    uint64_t value = 0;
+    for (int shift = 0; shift < 64; shift += 7) {
+      uint8_t byte = 0;
+      read(&byte, 1);
+      value |= uint64_t{byte & 0x7fU} << shift;
+      if (byte < 0x80) return value;
+    }
+    throw MalformedInput("endless integer");
+  }
   void read_across(char* data, size_t size);
   void next_chunk();
   void begin_piece();
@@ -118,88 +142,144 @@ class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElis
   std::optional<Refill> refill_;
 };
 
+namespace codec {
+
+template <class T, template <class...> class Template>
+inline constexpr bool kIs = false;
+template <template <class...> class Template, class... Arguments>
+inline constexpr bool kIs<Template<Arguments...>, Template> = true;
+
+// A container whose length is written, which is any but std::array.
 template <class T>
-  requires std::is_arithmetic_v<T>
-void save(Encoder& out, const T& value) {
-  if constexpr (std::is_integral_v<T> && sizeof(T) > 1) {
-    if (out.format() == Format::Compact)
-      return out.write_compact(static_cast<std::make_unsigned_t<T>>(value));
+concept Counted = requires(T items) { items.clear(); };
+
+// A vector, string or array of numbers, which is copied as it lies in memory.
+template <class T>
+concept Flat = std::is_arithmetic_v<typename T::value_type> &&
+               (kIs<T, std::basic_string> || !Counted<T> ||
+                (kIs<T, std::vector> && !std::is_same_v<typename T::value_type, bool>));
+
+template <class T>
+concept WideInteger = std::is_integral_v<T> && sizeof(T) > 1;
+
+}  // namespace codec
+
+template <class T>
+void Encoder::put(const T& value) {
+  if constexpr (std::is_enum_v<T>) {
+    put(static_cast<std::underlying_type_t<T>>(value));
+  } else if constexpr (std::is_arithmetic_v<T>) {
+    if constexpr (codec::WideInteger<T>) {
+      if (format_ == Format::Compact) return write_compact(static_cast<std::make_unsigned_t<T>>(value));
+    }
+    write(&value, sizeof(value));
+  } else if constexpr (std::is_same_v<T, Bytes>) {
+    put(uint64_t{value.size()});
+    write(value);
+  } else if constexpr (requires(T fields) { fields.serialize(*this); }) {
+    const_cast<T&>(value).serialize(*this);  // one list of fields serves both directions
+  } else if constexpr (requires { value.save(*this); }) {
+    value.save(*this);
+  } else if constexpr (codec::kIs<T, std::chrono::time_point>) {
+    put(value.time_since_epoch());
+  } else if constexpr (codec::kIs<T, std::chrono::duration>) {
+    put(value.count());
+  } else if constexpr (codec::kIs<T, std::pair>) {
+    (*this)(value.first, value.second);
+  } else if constexpr (codec::kIs<T, std::optional>) {
+    put(!value.has_value());
+    if (value) put(*value);
+  } else if constexpr (codec::kIs<T, std::variant>) {
+    put(static_cast<int32_t>(value.index()));
+    std::visit(*this, value);
+  } else if constexpr (!std::is_same_v<T, std::monostate>) {
+    put_items(value);
   }
-  out.write(&value, sizeof(value));
 }
+
 template <class T>
-  requires std::is_arithmetic_v<T>
-void load(Decoder& in, T& value) {
-  if constexpr (std::is_integral_v<T> && sizeof(T) > 1) {
-    if (in.format() == Format::Compact) {
-      value = static_cast<T>(in.read_compact());
-      return;
+void Encoder::put_items(const T& items) {
+  if constexpr (codec::Counted<T>) {
+    KS_CHECK(items.size() <= UINT32_MAX);
+    put(static_cast<uint32_t>(items.size()));
+  }
+  if constexpr (codec::Flat<T>) {
+    write(items.data(), items.size() * sizeof(items[0]));
+  } else {
+    for (const auto& item : items) put(item);
+  }
+}
+
+template <class T>
+void Decoder::take(T& value) {
+  if constexpr (std::is_enum_v<T>) {
+    value = static_cast<T>(next<std::underlying_type_t<T>>());
+  } else if constexpr (std::is_same_v<T, bool>) {
+    value = next<uint8_t>() != 0;
+  } else if constexpr (std::is_arithmetic_v<T>) {
+    if (codec::WideInteger<T> && format_ == Format::Compact) {
+      value = static_cast<T>(read_compact());
+    } else {
+      read(&value, sizeof(value));
+    }
+  } else if constexpr (std::is_same_v<T, Bytes>) {
+    value = read_bytes(next<uint64_t>());
+  } else if constexpr (requires { value.serialize(*this); }) {
+    value.serialize(*this);
+  } else if constexpr (requires { value.load(*this); }) {
+    value.load(*this);
+  } else if constexpr (codec::kIs<T, std::chrono::time_point>) {
+    value = T(next<typename T::duration>());
+  } else if constexpr (codec::kIs<T, std::chrono::duration>) {
+    value = T(next<typename T::rep>());
+  } else if constexpr (codec::kIs<T, std::pair>) {
+    (*this)(value.first, value.second);
+  } else if constexpr (codec::kIs<T, std::optional>) {
+    if (next<bool>()) return value.reset();
+    take(value.emplace());
+  } else if constexpr (codec::kIs<T, std::variant>) {
+    take_alternative(value, std::make_index_sequence<std::variant_size_v<T>>());
+  } else if constexpr (!std::is_same_v<T, std::monostate>) {
+    take_items(value);
+  }
+}
+
+template <class T, size_t... N>
+void Decoder::take_alternative(T& value, std::index_sequence<N...>) {
+  const auto index = next<uint32_t>();
+  if (!((index == N && (take(value.template emplace<N>()), true)) || ...))
+    throw MalformedInput("unknown alternative");
+}
+
+template <class T>
+void Decoder::take_items(T& items) {
+  if constexpr (!codec::Counted<T>) {
+    if constexpr (codec::Flat<T>) return read(items.data(), sizeof(items));
+    for (auto& item : items) take(item);
+  } else {
+    const size_t count = next<uint32_t>();
+    require(count);  // every item takes at least a byte
+    items.clear();
+    if constexpr (codec::Flat<T>) {
+      require(count * sizeof(items[0]));
+      items.resize(count);
+      read(items.data(), count * sizeof(items[0]));
+    } else {
+      if constexpr (requires { items.reserve(count); }) items.reserve(count);
+      for (size_t i = 0; i < count; ++i) {
+        if constexpr (requires { typename T::mapped_type; }) {
+          auto key = next<typename T::key_type>();
+          items.emplace_hint(items.end(), std::move(key), next<typename T::mapped_type>());
+        } else if constexpr (requires { typename T::key_type; }) {
+          items.emplace_hint(items.end(), next<typename T::key_type>());
+        } else if constexpr (std::is_same_v<typename T::value_type, bool>) {
+          items.push_back(next<bool>());
+        } else {
+          take(items.emplace_back());
+        }
+      }
     }
   }
-  std::conditional_t<std::is_same_v<T, bool>, uint8_t, T> raw;
-  in.read(&raw, sizeof(raw));
-  value = static_cast<T>(raw);
-}
-
-template <class T>
-void save(Encoder& out, const cereal::SizeTag<T>& tag) {
-  KS_CHECK(tag.size <= UINT32_MAX);
-  out(static_cast<uint32_t>(tag.size));
-}
-// Every element takes at least a byte, so a count cannot exceed the input that is left.
-template <class T>
-void load(Decoder& in, cereal::SizeTag<T>& tag) {
-  uint32_t size = 0;
-  in(size);
-  in.require(size);
-  tag.size = size;
-}
-
-template <class T>
-void save(Encoder& out, const cereal::BinaryData<T>& block) {
-  out.write(block.data, block.size);
-}
-template <class T>
-void load(Decoder& in, cereal::BinaryData<T>& block) {
-  in.read(block.data, block.size);
-}
-
-template <class Archive, class T>
-  requires std::is_same_v<Archive, Encoder> || std::is_same_v<Archive, Decoder>
-void serialize(Archive& archive, cereal::NameValuePair<T>& pair) {
-  archive(pair.value);
-}
-
-inline void save(Encoder& out, const Bytes& bytes) {
-  out(static_cast<uint64_t>(bytes.size()));
-  out.write(bytes);
-}
-inline void load(Decoder& in, Bytes& bytes) {
-  uint64_t size = 0;
-  in(size);
-  bytes = in.read_bytes(size);
-}
-
-template <class T, size_t N>
-void save(Encoder& out, const absl::InlinedVector<T, N>& items) {
-  out(cereal::make_size_tag(items.size()));
-  for (const T& item : items) out(item);
-}
-template <class T, size_t N>
-void load(Decoder& in, absl::InlinedVector<T, N>& items) {
-  size_t size = 0;
-  in(cereal::make_size_tag(size));
-  items.clear();
-  while (items.size() < size) in(items.emplace_back());
-}
-
-template <class T>
-void save(Encoder& out, const absl::btree_set<T>& items) {
-  cereal::set_detail::save(out, items);
-}
-template <class T>
-void load(Decoder& in, absl::btree_set<T>& items) {
-  cereal::set_detail::load(in, items);
 }
 
 template <class T>
@@ -217,12 +297,10 @@ std::optional<T> decode(const Bytes& input, Format format = Format::Fixed) {
     Decoder in(input, format);
     in(*value);
     if (in.left() != 0) value.reset();
-  } catch (const cereal::Exception&) {
+  } catch (const MalformedInput&) {
     value.reset();
   }
   return value;
 }
 
 }  // namespace keyspan
-
-CEREAL_SETUP_ARCHIVE_TRAITS(keyspan::Decoder, keyspan::Encoder)

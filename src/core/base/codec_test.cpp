@@ -1,5 +1,6 @@
 #include "base/codec.h"
 
+#include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 
 #include "base/probe.h"
@@ -40,6 +41,46 @@ Sample sample() {
 }
 
 TEST(Codec, RoundTrips) { EXPECT_EQ(decode<Sample>(encode(sample())), sample()); }
+
+struct Kinds {
+  bool flag = true;
+  Colour colour = Colour::Blue;
+  int16_t negative = -2;
+  double real = 1.5;
+  Time time{300ns};
+  std::string text = "ab";
+  Bytes bytes{"cd"};
+  std::vector<uint16_t> numbers{1, 300};
+  std::vector<bool> bits{true, false};
+  std::array<uint16_t, 2> row{2, 300};
+  std::array<Colour, 2> colours{Colour::Blue, Colour::Red};
+  absl::InlinedVector<uint16_t, 2> few{3, 300};
+  std::deque<uint16_t> line{4, 300};
+  std::list<std::pair<uint8_t, uint16_t>> pairs{{5, 300}};
+  std::map<uint16_t, std::optional<uint8_t>> map{{6, 7}, {300, std::nullopt}};
+  absl::btree_set<uint16_t> set{8, 300};
+  std::variant<std::monostate, uint8_t> none;
+  std::variant<Nothing, uint8_t> some{uint8_t{9}};
+  bool operator==(const Kinds&) const = default;
+  KS_FIELDS(flag, colour, negative, real, time, text, bytes, numbers, bits, row, colours, few, line, pairs,
+            map, set, none, some)
+};
+
+TEST(Codec, WritesTheBytesOfReleasedFormats) {
+  const std::pair<Format, std::string> released[] = {
+      {Format::Fixed,
+       "0101feff000000000000f83f2c01000000000000020000006162020000000000000063640200000001002c0102000000"
+       "010002002c0101000200000003002c010200000004002c0101000000052c0102000000060000072c0101020000000800"
+       "2c01000000000100000009"},
+      {Format::Compact,
+       "0101feff03000000000000f83fac020261620263640201002c0102010002002c0101000203ac020204ac020105ac0202"
+       "060007ac02010208ac02000109"}};
+  for (const auto& [format, hex] : released) {
+    const Bytes bytes = encode(Kinds{}, format);
+    EXPECT_EQ(absl::BytesToHexString(std::string(bytes)), hex);
+    EXPECT_EQ(decode<Kinds>(bytes, format), Kinds{});
+  }
+}
 
 TEST(Codec, RefusesEveryTruncationAndTrailingBytes) {
   Bytes whole = encode(sample());

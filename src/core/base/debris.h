@@ -17,19 +17,35 @@ class Debris {
  public:
   static constexpr size_t kPiece = 1024;  // elements
 
+  using Heaps = std::deque<std::function<bool()>>;  // each frees a piece, and says whether it was the last
+
+  // Takes them over in the same way on a thread that works for another, which then adopts them.
+  class Gathering {
+   public:
+    explicit Gathering(Heaps& heaps) : outer_(std::exchange(current_, &heaps)) {}
+    Gathering(const Gathering&) = delete;
+    Gathering& operator=(const Gathering&) = delete;
+    ~Gathering() { current_ = outer_; }
+
+   private:
+    Heaps* outer_;
+  };
+
   // glibc's fast bins would save up the small blocks of every piece, and merge them all in one later call.
-  Debris() : outer_(std::exchange(current_, this)) { mallopt(M_MXFAST, 0); }
-  Debris(const Debris&) = delete;
-  Debris& operator=(const Debris&) = delete;
-  ~Debris() { current_ = outer_; }
+  Debris() { mallopt(M_MXFAST, 0); }
 
   template <class Container>
   static void leave(Container& container) {
     if (current_ == nullptr || container.size() <= kPiece) return;
-    current_->heaps_.emplace_back([rest = std::move(container)]() mutable {
+    current_->emplace_back([rest = std::move(container)]() mutable {
       rest.erase(rest.begin(), std::next(rest.begin(), std::min<size_t>(rest.size(), kPiece)));
       return rest.empty();
     });
+  }
+
+  static void adopt(Heaps& heaps) {
+    if (current_ != nullptr) std::ranges::move(heaps, std::back_inserter(*current_));
+    heaps.clear();
   }
 
   bool empty() const { return heaps_.empty(); }
@@ -39,10 +55,10 @@ class Debris {
   }
 
  private:
-  static inline thread_local Debris* current_ = nullptr;
+  static inline thread_local Heaps* current_ = nullptr;
 
-  Debris* outer_;
-  std::deque<std::function<bool()>> heaps_;  // each frees a piece, and says whether it was the last
+  Heaps heaps_;
+  Gathering gathering_{heaps_};
 };
 
 // A container that may grow too large to be freed at once.

@@ -134,6 +134,7 @@ void Leader::receive(const Requests& requests) {
       case Request::Kind::NoRoom:
         if (!placement.move || placement.move->epoch != epoch) break;
         refusals_.emplace(request.shard, requests.from);
+        reliefs_.note_shortage();
         break;
       case Request::Kind::Head:
         if (request.spare < map().shards.size())
@@ -151,6 +152,12 @@ void Leader::receive(const Requests& requests) {
         break;
       case Request::Kind::CancelDrain:
         membership_.cancel_drain(request.node);
+        break;
+      case Request::Kind::Relieve:
+        reliefs_.order(request.node, Relief::Ordered);
+        break;
+      case Request::Kind::CancelRelief:
+        reliefs_.order(request.node, Relief::None);
         break;
       case Request::Kind::Forget:
         membership_.forget(request.node);
@@ -197,6 +204,7 @@ void Leader::step() {
     // Not among the decisions: a leader without connections may never commit its last one.
     link_disputes_.review();
     if (!raft_.leads()) return;
+    if (!recovery_) reliefs_.review();
     decision_due_ = true;
   }
   if (!decision_due_ || !raft_.idle() || now < decided_at_ + batch_time(map())) return;
@@ -265,13 +273,14 @@ void Leader::grant_leases() {
 void Leader::decide() {
   Delta delta{.version = map().version + 1, .last_incarnation = map().last_incarnation};
   membership_.decide(delta);
+  const bool relief_begins = reliefs_.decide(delta);
   const bool members_changed = std::ranges::any_of(delta.members, [&](const auto& change) {
     const Member* before = map().find(change.first);
     const std::optional<Member>& after = change.second;
     return before == nullptr || !after || before->suspected != after->suspected ||
-           before->draining != after->draining;
+           before->draining != after->draining || before->is_relieved() != after->is_relieved();
   });
-  place_shards(delta, members_changed);
+  place_shards(delta, members_changed, relief_begins);
   if (delta.members.empty() && delta.shards.empty()) return;
   raft_.propose(as_change(delta));
   proposed_ = std::move(delta);
@@ -328,7 +337,7 @@ bool Leader::settle_losses(ClusterMap& next) {
   return true;
 }
 
-void Leader::place_shards(Delta& delta, bool members_changed) {
+void Leader::place_shards(Delta& delta, bool members_changed, bool relief_begins) {
   if (members_changed) {
     members_changed_at_ = context_.now();
     untidy_since_ = untidy_since_.value_or(context_.now());
@@ -358,6 +367,8 @@ void Leader::place_shards(Delta& delta, bool members_changed) {
     full_.insert(node);
   }
   redirect(next, refusals, full_, returning_);
+  if (relief_begins)
+    evict_misfits(next, full_, returning_);  // calls are slow until then, so it awaits no calm
 
   std::vector<ShardId> unborn;
   if (rebirth_due) {

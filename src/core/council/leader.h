@@ -6,6 +6,7 @@
 #include <deque>
 #include <optional>
 
+#include "council/health/reliefs.h"
 #include "council/map/publisher.h"
 #include "council/membership/link_disputes.h"
 #include "council/membership/membership.h"
@@ -31,6 +32,7 @@ class Leader {
   void receive(SurvivingMap survivor);
   void receive(const Reach& reach) { link_disputes_.receive(reach); }
   void force();
+  Reliefs& reliefs() { return reliefs_; }
 
   // Call it after every input, once the ledger has caught up.
   void step();
@@ -51,7 +53,7 @@ class Leader {
   bool is_resting() const;
   void grant_leases();
   void decide();
-  void place_shards(Delta& delta, bool members_changed);
+  void place_shards(Delta& delta, bool members_changed, bool relief_begins);
   bool layout_is_due() const;
   bool may_give_rebirth();
   bool settle_losses(ClusterMap& next);
@@ -64,6 +66,7 @@ class Leader {
   Seating seating_;
   Membership membership_;
   LinkDisputes link_disputes_;
+  Reliefs reliefs_{context_, ledger_, roster_};
   Publisher publisher_;
   std::optional<Recovery> recovery_;
   bool started_anew_ = false;

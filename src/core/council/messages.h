@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "council/health/messages.h"
 #include "council/raft/raft_messages.h"
 #include "model/cluster_map.h"
 #include "model/network.h"
@@ -136,8 +137,10 @@ struct Redirect {
 // From a ward to its watcher.
 struct Beat {
   NodeId node = kNoNode;
+  uint64_t number = 0;
+  Time sent;
 
-  KS_FIELDS(node)
+  KS_FIELDS(node, number, sent)
 };
 
 struct ShardEpoch {
@@ -159,7 +162,9 @@ struct Request {
     NoRoom,
     Head,
     Stop,
-    CancelDrain
+    CancelDrain,
+    Relieve,
+    CancelRelief
   };
 
   Kind kind = Kind::Activate;
@@ -286,9 +291,10 @@ struct Relayed {
   KS_FIELDS(from, to, hears_directly, message)
 };
 
-using Message = std::variant<VoteRequest, VoteReply, Append, AppendReply, Hello, Answer, Redirect, Beat,
-                             Requests, MapNews, SurvivingMap, Force, Relayed, RelayedRenewal, Renewals,
-                             Grants, RelayedAnswer, Sounding, Knock, Reach, Found, Unfounded, RollCall,
-                             Present, Obstacle, Hail, AppendPiece, ShutdownOrder>;
+using Message =
+    std::variant<VoteRequest, VoteReply, Append, AppendReply, Hello, Answer, Redirect, Beat, Requests,
+                 MapNews, SurvivingMap, Force, Relayed, RelayedRenewal, Renewals, Grants, RelayedAnswer,
+                 Sounding, Knock, Reach, Found, Unfounded, RollCall, Present, Obstacle, Hail, AppendPiece,
+                 ShutdownOrder, Complaint, CheckOrder, Echo, CheckReport>;
 
 }  // namespace keyspan::council

@@ -6,6 +6,8 @@
 #include "base/check.h"
 #include "base/overloaded.h"
 #include "base/probe.h"
+#include "council/health/health_check.h"
+#include "council/health/health_watch.h"
 #include "council/leader.h"
 #include "council/leases/lease_client.h"
 #include "council/leases/lease_relay.h"
@@ -64,8 +66,8 @@ class Participant::Impl {
   }
 
   Time next_deadline() const {
-    Time next =
-        std::min({raft_.next_deadline(), lease_client_.next_deadline(), lease_relay_.next_deadline()});
+    Time next = std::min({raft_.next_deadline(), lease_client_.next_deadline(), lease_relay_.next_deadline(),
+                          health_check_.next_deadline()});
     if (leader_) next = std::min(next, leader_->next_deadline());
     if (forces_left_ > 0) next = std::min(next, force_at_);
     return context_.clock.to_real(context_.post.has_local() ? context_.now() : next);
@@ -139,7 +141,18 @@ class Participant::Impl {
                      lease_client_.receive(receipt);
                    },
                    [&](const Redirect& redirect) { lease_client_.receive(redirect); },
-                   [&](const Beat& beat) { lease_client_.receive(beat); },
+                   [&](const Beat& beat) {
+                     lease_client_.receive(beat);
+                     health_watch_.receive(beat);
+                   },
+                   [&](const Complaint& complaint) {
+                     if (leader_) leader_->reliefs().receive(complaint);
+                   },
+                   [&](const CheckOrder& order) { health_check_.receive(from, order); },
+                   [&](const Echo& echo) { on_echo(from, echo); },
+                   [&](CheckReport& report) {
+                     if (leader_) leader_->reliefs().receive(std::move(report));
+                   },
                    [&](const Hail& hail) { lease_client_.receive(from, hail); },
                    [&](const MapNews& news) { lease_client_.receive(news); },
                    [&](const Requests& requests) { on_requests(from, requests); },
@@ -168,6 +181,16 @@ class Participant::Impl {
                    [](const Relayed&) {},
                },
                message);
+  }
+
+  void on_echo(const Address& from, Echo echo) {
+    if (!std::exchange(echo.is_answer, true)) {
+      context_.post.send(from, echo);
+    } else if (echo.check == 0) {
+      health_watch_.receive(echo);
+    } else {
+      health_check_.receive(echo);
+    }
   }
 
   void force_election(Word word) {
@@ -259,6 +282,8 @@ class Participant::Impl {
     }
     lease_client_.step();
     lease_relay_.step();
+    health_watch_.step();
+    health_check_.step();
     if (forces_left_ > 0 && context_.now() >= force_at_) send_force();
     if (context_.now() >= detours_at_) offer_detours();
   }
@@ -300,6 +325,8 @@ class Participant::Impl {
   LeaseClient lease_client_;
   ReachabilityProbe reachability_probe_{context_};
   LeaseRelay lease_relay_;
+  HealthWatch health_watch_{context_, lease_client_, listener_};
+  HealthCheck health_check_{context_, lease_client_.map(), listener_};
   Word word_ = Word::None;
   int forces_left_ = 0;
   Time force_at_ = kLongAgo;
@@ -380,6 +407,11 @@ void Participant::stop_asking_to_drain(NodeId node) {
 void Participant::cancel_drain(NodeId node) {
   stop_asking_to_drain(node);
   impl_->lease_client().request({.kind = Request::Kind::CancelDrain, .node = node});
+}
+
+void Participant::set_relieved(NodeId node, bool is_relieved) {
+  impl_->lease_client().request(
+      {.kind = is_relieved ? Request::Kind::Relieve : Request::Kind::CancelRelief, .node = node});
 }
 
 void Participant::forget(NodeId node) {

@@ -20,9 +20,17 @@ struct Identity {
   NodeId node = kNoNode;
   Address address;
   std::string name;
-  std::string domain;             // empty: the node is a failure domain of its own
-  bool first_start = false;       // no cluster has had this council before, so it needs no found()
-  NodeId shut_down_as = kNoNode;  // the last agent of this machine that `keyspan shutdown` ended
+  std::string domain;               // empty: the node is a failure domain of its own
+  bool first_start = false;         // no cluster has had this council before, so it needs no found()
+  NodeId shut_down_as = kNoNode;    // the last agent of this machine that `keyspan shutdown` ended
+  bool relieves_slow_nodes = true;  // while it leads
+};
+
+// What tells a node that is sick from one that is busy.
+struct Vitals {
+  Duration work{};      // the agent's processor time so far
+  uint64_t bytes = 0;   // sent and received so far
+  double fullness = 0;  // of the memory that programs' objects may have
 };
 
 struct Voter {
@@ -54,6 +62,8 @@ class Listener {
   // The node is out of the map for good: it drained, or was forgotten or replaced, or its cluster was
   // founded anew. Its shard copies are void, and only a new agent (a new NodeId) can join.
   virtual void on_removed(const std::string& reason, bool drained) = 0;
+
+  virtual Vitals vitals() { return {}; }
 
   // From another node's Participant::order_shutdown.
   virtual void on_shutdown_ordered(bool /*is_saved*/) {}
@@ -145,6 +155,10 @@ class Participant {
   void cancel_drain(NodeId node);      // too late once the node has left the map
   void forget(NodeId node);            // its memory is gone for good: remove it once it is expelled
   std::vector<ShardId> accept_loss();  // start the lost shards again, empty; returns them
+
+  // Takes a node's shards until further notice, or ends any relief of it. Sent once, and may be refused: see
+  // Reliefs.
+  void set_relieved(NodeId node, bool is_relieved);
 
   // The cluster is new. For a few seconds, the configured machines may found it if all their logs are blank.
   // Sent once.

@@ -22,7 +22,7 @@ bool Flight::is_wavering(Time now) const {
   return forgiven_at_ > now + kTolerance / 2 && forgiven_at_ <= now + kTolerance;
 }
 
-void Flight::on_sent(Span span, Time now, Duration patience) {
+void Flight::on_sent(Span span, Time now, Duration patience, std::optional<Duration> quickly) {
   if (!spans_.empty() && spans_.back().end == span.begin) {
     spans_.back().end = span.end;
   } else {
@@ -31,6 +31,7 @@ void Flight::on_sent(Span span, Time now, Duration patience) {
   sent_at_ = now;
   patience_ = patience;
   if (time_outs_ == 0) time_out_ = now + patience_;
+  tail_probe_at_ = time_outs_ == 0 && quickly && *quickly < patience ? now + *quickly : kNever;
 }
 
 void Flight::on_progress(Offset acknowledged) {
@@ -38,6 +39,7 @@ void Flight::on_progress(Offset acknowledged) {
   if (!spans_.empty()) spans_.front().begin = std::max(spans_.front().begin, acknowledged);
   time_outs_ = 0;
   time_out_ = spans_.empty() ? kNever : sent_at_ + patience_;
+  if (spans_.empty()) tail_probe_at_ = kNever;
 }
 
 std::optional<Span> Flight::on_gap(Span gap, Time now) {
@@ -53,6 +55,16 @@ Span Flight::on_time_out(Time now) {
   KS_PROBE("links: a datagram timed out");
   time_outs_ = std::min(time_outs_ + 1, kMostDoublings);
   time_out_ = now + patience_ * (1 << (time_outs_ - 1));
+  return last_piece();
+}
+
+Span Flight::on_tail_probe(Time now) {
+  tail_probe_at_ = now + 2 * (now - sent_at_);
+  if (tail_probe_at_ >= time_out_) tail_probe_at_ = kNever;
+  return last_piece();
+}
+
+Span Flight::last_piece() const {
   const Span last = spans_.back();
   return {last.end - std::min<Offset>(last.end - last.begin, kPiece), last.end};
 }
@@ -64,7 +76,7 @@ std::span<const Span> Flight::twice_missed() const {
 void Flight::on_rewind() {
   spans_.clear();
   time_outs_ = 0;
-  time_out_ = kNever;
+  time_out_ = tail_probe_at_ = kNever;
 }
 
 }  // namespace keyspan::links

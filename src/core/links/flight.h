@@ -25,7 +25,8 @@ class Flight {
   // Whether a few more losses would move the stream to its connection.
   bool is_wavering(Time now) const;
 
-  void on_sent(Span span, Time now, Duration patience);
+  // With `quickly`, the last datagram is also sent again after that long, and then at twice the wait so far.
+  void on_sent(Span span, Time now, Duration patience, std::optional<Duration> quickly = {});
   void on_progress(Offset acknowledged);
 
   // The peer has bytes on both sides of `gap`. Returns what to send again: nothing, if a connection has them.
@@ -34,6 +35,10 @@ class Flight {
   // The last datagram leaves no gap if it is lost. Returns the bytes to send again, to find out.
   Span on_time_out(Time now);
   Time time_out() const { return time_out_; }
+
+  // The same before the first time-out. It says nothing of the path, so nothing else follows from it.
+  Span on_tail_probe(Time now);
+  Time tail_probe_at() const { return tail_probe_at_; }
 
   // What is still missing as the second time-out comes, and otherwise nothing.
   std::span<const Span> twice_missed() const;
@@ -45,10 +50,13 @@ class Flight {
   bool empty() const { return spans_.empty(); }
 
  private:
+  Span last_piece() const;
+
   absl::InlinedVector<Span, 1> spans_;  // sent in datagrams and not acknowledged, in order
   Time sent_at_;                        // the last of them
   Duration patience_{};                 // until the first time-out
   Time time_out_ = kNever;
+  Time tail_probe_at_ = kNever;
   int time_outs_ = 0;  // since the last progress
   Time forgiven_at_;   // each loss puts this further off
 };

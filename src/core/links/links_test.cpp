@@ -191,6 +191,53 @@ TEST_F(LinksTest, SendsALostLastDataPacketAgainWithinTcpsTime) {
   EXPECT_EQ(frames_, 0);
 }
 
+TEST_F(LinksTest, MendsLossesInAFewRoundTripsOnAPathThatHasLatelyHadOne) {
+  step_ = 500us;
+  meet();
+  drop_next(Topic::DataPackets);
+  send(10);
+  run(1s);
+  for (const auto& [losses, round_trips] : {std::pair(1, 5), std::pair(2, 12)}) {
+    drop_next(Topic::DataPackets, losses);
+    send(10);
+    run(round_trips * 2 * step_);
+    EXPECT_TRUE(all_arrived()) << losses;
+    run(1s);
+  }
+
+  run(10s);
+  packets_ = 0;
+  send(10);
+  run(1s);
+  EXPECT_EQ(packets_, 2) << "the path is trusted again";
+}
+
+TEST_F(LinksTest, APeerThatIsOnlySlowGetsNoTailProbes) {
+  step_ = 500us;
+  meet();
+  step_ = 150ms;
+  for (int i = 0; i < 20; ++i) {
+    send(10);
+    run(600ms);
+  }
+  EXPECT_TRUE(all_arrived());
+  EXPECT_GT(ends_.at(1).links.data_packets_resent(), 0U);
+  EXPECT_EQ(ends_.at(1).links.tail_probes(), 0U);
+}
+
+TEST(Losses, ThreeLossyPathsCondemnAllAndProbesAreRationed) {
+  Losses losses;
+  const Time now{100s};
+  for (const NodeId peer : {1, 2, 3}) {
+    EXPECT_FALSE(losses.is_lossy(9, now));
+    losses.note(peer, now);
+  }
+  EXPECT_TRUE(losses.is_lossy(9, now));
+  int probes = 0;
+  for (int i = 0; i < 100'000; ++i) probes += losses.take_probe(now + i * 10us) ? 1 : 0;
+  EXPECT_NEAR(probes, 2100, 2);
+}
+
 TEST_F(LinksTest, FillsAGapInOneRoundTrip) {
   meet();
   drop_next(Topic::DataPackets, 2);

@@ -73,8 +73,9 @@ struct Ping {
   Time asked_at;                             // on the asker's clock
   std::array<Span, kLaneIndices> missing{};  // see InStream::missing
   Advice advice;
+  bool saw_loss = false;  // of a receipt: see Losses::note
 
-  KS_FIELDS(from, to, relay, kind, asked_at, missing, advice)
+  KS_FIELDS(from, to, relay, kind, asked_at, missing, advice, saw_loss)
 };
 
 }  // namespace keyspan::links

@@ -44,6 +44,7 @@ struct Channel {
   bool dirty = false;
   bool gathered = false;  // what is unsent has waited for more
   Time gather_until;
+  Time tail_probe_planned = kNever;
 
   Time report_time() const { return std::min(report_by, paused_at); }
 
@@ -87,6 +88,7 @@ struct Peer {
   Time alarm = kNever;
   bool met = false;  // data packets can pass
   bool owed_receipt = false;
+  bool saw_loss = false;  // since the last receipt
   bool watched = false;
   std::optional<Time> data_packet_sent_at;  // the last, by the direct path
   std::optional<Time> fanned_out_at;

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/fields.h"
@@ -47,14 +48,20 @@ class OutStream {
   // Makes take() start again from the first byte not acknowledged.
   void rewind();
 
-  bool all_acknowledged() const { return in_flight_.empty() && unsent_.empty(); }
+  bool all_acknowledged() const { return unacknowledged() == 0; }
   Offset acknowledged() const { return acknowledged_; }
   size_t unsent() const { return unsent_.size(); }
-  size_t unacknowledged() const { return in_flight_.size() + unsent_.size(); }
+  size_t unacknowledged() const { return taken_ - acknowledged_ + unsent_.size(); }
 
  private:
+  void drop_acknowledged();
+
   Offset acknowledged_ = 0;
-  Bytes in_flight_;
+  Offset taken_ = 0;
+  // As they were taken, since joining and cutting cords costs more than a small message's other work. Those
+  // before `oldest_` are acknowledged, and empty.
+  std::vector<Piece> in_flight_;
+  size_t oldest_ = 0;
   Bytes unsent_;
 };
 
@@ -63,6 +70,11 @@ class InStream {
  public:
   void accept(Piece piece, absl::FunctionRef<void(Bytes)> on_message);
   Offset received() const { return received_; }
+
+  // Whether the piece would let the stream go on.
+  bool lacks(const Piece& piece) const {
+    return piece.offset <= received_ && received_ < piece.offset + piece.bytes.size();
+  }
 
   // The first gap. It begins at received(), and is empty if nothing has come from beyond that.
   Span missing() const { return {received_, early_.empty() ? received_ : early_.begin()->first}; }

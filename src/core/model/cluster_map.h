@@ -27,6 +27,27 @@ struct PidRange {
 // Why a member's last incarnation ended.
 enum class Expulsion : uint8_t { None, Silent, Unreachable, Replaced, Forgotten, ProgramsGone };
 
+// Why a member is relieved of its shards. It still runs programs, and takes shards again when they need it.
+enum class Relief : uint8_t { None, Ordered, Lossy, Distant, Congested, Starved };
+
+inline const char* describe(Relief relief) {
+  switch (relief) {
+    case Relief::Ordered:
+      return "an operator asked for that";
+    case Relief::Lossy:
+      return "its link loses packets";
+    case Relief::Distant:
+      return "its round trips are long";
+    case Relief::Congested:
+      return "packets queue on its link";
+    case Relief::Starved:
+      return "its agent keeps stalling, though it does little work";
+    case Relief::None:
+      break;
+  }
+  return "";
+}
+
 // A node whose memory may still exist. It leaves the map when another agent takes its address, when it
 // has drained, or on an operator's word.
 struct Member {
@@ -37,12 +58,30 @@ struct Member {
   PidRange pids;
   bool suspected = false;
   bool draining = false;
-  bool forgotten = false;  // by an operator: it leaves the map when its lease has ended
-  Expulsion expulsion = Expulsion::None;
+  bool forgotten = false;                 // by an operator: it leaves the map when its lease has ended
+  Expulsion expulsion = Expulsion::None;  // ProgramsGone is set before the incarnation ends
+  Relief relief = Relief::None;
 
+  // Whether its programs may be dead. A node that has only lost those keeps its shards.
+  bool is_in_doubt() const { return suspected || expulsion != Expulsion::None; }
   bool stays() const { return !suspected && !draining; }
+  bool is_relieved() const { return relief != Relief::None; }
+  bool sheds_shards() const { return draining || is_relieved(); }
   bool operator==(const Member&) const = default;
-  KS_FIELDS(address, name, domain, incarnation, pids, suspected, draining, forgotten, expulsion)
+
+  // The relief has the upper half of a byte, which council logs before format 3 left at zero.
+  template <class Out>
+  void save(Out& out) const {
+    const uint8_t reasons = static_cast<uint8_t>(expulsion) | static_cast<uint8_t>(relief) << 4;
+    out(address, name, domain, incarnation, pids, suspected, draining, forgotten, reasons);
+  }
+  template <class In>
+  void load(In& in) {
+    uint8_t reasons = 0;
+    in(address, name, domain, incarnation, pids, suspected, draining, forgotten, reasons);
+    expulsion = static_cast<Expulsion>(reasons & 0xf);
+    relief = static_cast<Relief>(reasons >> 4);
+  }
 };
 
 // Head first, tail last.
@@ -109,7 +148,7 @@ struct ClusterMap {
   Standing standing(const Origin& origin) const {
     const Member* member = find(origin.node);
     if (member == nullptr || member->incarnation != origin.incarnation) return Standing::Expelled;
-    return member->suspected ? Standing::Suspected : Standing::Trusted;
+    return member->is_in_doubt() ? Standing::Suspected : Standing::Trusted;
   }
 
   bool operator==(const ClusterMap&) const = default;

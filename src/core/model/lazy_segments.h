@@ -1,8 +1,9 @@
 #pragma once
 
-// A segment's saves are strict or lazy, for life. A crash loses no released page of a strict segment. A
-// release saves only its own process's pages of a lazy one, and not its private runs, and nodes take write
-// rights to it from habit. See journal/decisions/lazy-segments.md. Needs no C++ runtime.
+// A segment's saves are strict or lazy, for life. A crash loses no released page of a strict segment. No
+// semop, semctl or msgsnd waits for a lazy one, whose pages stay with their writer until another node wants
+// them or the writer leaves. Nodes guess write rights to it. See journal/decisions/lazy-segments.md. Needs no
+// C++ runtime.
 
 #include <cstdint>
 

@@ -15,11 +15,13 @@ struct PagePolicy {
   // Format 1 of the council's log has one byte here. Bits 1, 4 and 8 held settings that are gone: they are
   // written with their safe values, and ignored when read.
   template <class Archive>
-  uint8_t save_minimal(const Archive& /*archive*/) const {
-    return strict_saves ? 1 : 3;
+  void save(Archive& out) const {
+    out(static_cast<uint8_t>(strict_saves ? 1 : 3));
   }
   template <class Archive>
-  void load_minimal(const Archive& /*archive*/, const uint8_t& bits) {
+  void load(Archive& in) {
+    uint8_t bits = 0;
+    in(bits);
     strict_saves = (bits & 2) == 0;
   }
 };

@@ -22,7 +22,6 @@ struct SyncCall {
   uint64_t key = 0;     // and also the semaphores
   Move move = Move::Other;
   bool releases = false;  // others can learn from it that the thread's work is done
-  bool undone = false;    // wholly, by SEM_UNDO
   KeySpaceId space = 0;
 
   bool may_lock() const { return move == Move::Take || move == Move::Exclude; }
@@ -35,8 +34,7 @@ struct SyncCall {
 // How a call is ordered against the saving of its process's writes.
 enum class Saving : uint8_t {
   None,
-  Alongside,  // the call goes at once, and returns when they are saved
-  First,      // it goes when they are saved
+  First,  // it goes when they are saved
 };
 
 }  // namespace keyspan

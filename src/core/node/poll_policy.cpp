@@ -12,6 +12,8 @@ constexpr int kStreak = 12;
 constexpr Duration kClaimTime = 400us;
 constexpr Duration kPageTime = 300us;
 constexpr Duration kLongestLinger = 4ms;
+constexpr Duration kSteadyGap = 10ms;
+constexpr int kSteady = 4;
 
 }  // namespace
 
@@ -69,5 +71,18 @@ void PollPolicy::on_page_received(Time now) {
 }
 
 Time PollPolicy::until() const { return std::max({eager_at_ + linger_, claim_until_, pages_until_}); }
+
+// A gap within one call's messages says nothing about the next call.
+void PollPolicy::on_traffic(Time now, bool is_about_pages) {
+  page_share_ += ((is_about_pages ? 1 : 0) - page_share_) / 64;
+  const Duration gap = now - std::exchange(traffic_at_, now);
+  if (gap > kSteadyGap) {
+    steadiness_ = std::max(steadiness_ - 2, 0);
+  } else if (gap > kAtOnce) {
+    steadiness_ = std::min(steadiness_ + 1, 4 * kSteady);
+  }
+}
+
+Time PollPolicy::steady_until() const { return steadiness_ >= kSteady ? traffic_at_ + kSteadyGap : Time(); }
 
 }  // namespace keyspan::node

@@ -51,6 +51,14 @@ class PollPolicy {
 
   Time until() const;
 
+  // For every message of a call or a page. While these keep coming within milliseconds, the next one is worth
+  // waiting for on a core that nobody is likely to want.
+  void on_traffic(Time now, bool is_about_pages = false);
+  Time steady_until() const;
+
+  // Whether over three quarters of the last hundred or so of those messages were of calls.
+  bool is_mostly_calls() const { return page_share_ < 0.25; }
+
  private:
   static constexpr Duration kShortestLinger = 1ms;
 
@@ -67,6 +75,9 @@ class PollPolicy {
   BackOff claims_;
   Time pages_until_;
   BackOff pages_;
+  Time traffic_at_;
+  int steadiness_ = 0;
+  double page_share_ = 0;
 };
 
 }  // namespace keyspan::node

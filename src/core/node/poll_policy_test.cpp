@@ -76,5 +76,28 @@ TEST(PollPolicy, PollsForPagesOnlyWhileTheyComeInTime) {
   EXPECT_LT(polls_in_1000(2ms), 30);
 }
 
+TEST(PollPolicy, TrafficIsSteadyOnlyWhileCallsComeWithinMilliseconds) {
+  const auto polls_in_100 = [](Duration pause) {
+    PollPolicy poll_policy;
+    int polls = 0;
+    for (Time now(1s); now < Time(1s) + 100 * pause; now += pause) {
+      for (const Duration hop : {0us, 50us, 100us, 500us}) poll_policy.on_traffic(now + hop);
+      polls += poll_policy.steady_until() > now ? 1 : 0;
+      EXPECT_LT(poll_policy.steady_until(), now + 20ms);
+    }
+    return polls;
+  };
+  EXPECT_GT(polls_in_100(5ms), 95);
+  EXPECT_EQ(polls_in_100(30ms), 0);
+}
+
+TEST(PollPolicy, TellsALoadOfCallsFromOneOfPages) {
+  PollPolicy poll_policy;
+  for (int i = 0; i < 500; ++i) poll_policy.on_traffic(Time(1s), i % 10 == 0);
+  EXPECT_TRUE(poll_policy.is_mostly_calls());
+  for (int i = 0; i < 100; ++i) poll_policy.on_traffic(Time(1s), i % 2 == 0);
+  EXPECT_FALSE(poll_policy.is_mostly_calls());
+}
+
 }  // namespace
 }  // namespace keyspan::node

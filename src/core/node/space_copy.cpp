@@ -238,7 +238,7 @@ void SpaceCopy::evict(Node& node, std::function<void()> done) {
   };
   ++*unanswered;
   for (ShardId shard = 0; shard < node.map().settings.shard_count(); ++shard) {
-    if (node.bytes_of(shard) == 0) continue;
+    if (node.shards().bytes_of(shard) == 0) continue;
     ++*unanswered;
     if (node.map().settings.holds_pages(shard)) {
       node.cache().order({{shard, {.step = PageStep::Evict}}}, hear);

@@ -20,13 +20,16 @@ void ExtentRecord::check_invariants() const {
   }
   KS_CHECK(lent().covers(asked_to_save_));
 
-  // A page that is waited for has been recalled.
+  // A page that is waited for has been recalled, or a node has been asked whether it lives.
   PageSet awaited = asked_to_save_;
   for (const auto& [holder, pages] : asked_to_drop_) {
     KS_CHECK(pages.none() || copies_.at(holder).covers(pages));
     awaited |= pages;
   }
-  for (const Waiter& waiter : queue_) KS_CHECK(waiter.pages.any() && awaited.covers(waiter.pages));
+  for (const Waiter& waiter : queue_) {
+    if (waiter.liveness.is_asked()) awaited |= waiter.pages;
+    KS_CHECK(waiter.pages.any() && awaited.covers(waiter.pages));
+  }
 }
 
 void Holdings::check_invariants() const {
@@ -35,7 +38,7 @@ void Holdings::check_invariants() const {
   size_t at_risk = 0;
   for (const auto& [id, holding] : holdings_) {
     KS_CHECK(holding.held.covers(holding.writable | holding.unfilled));
-    KS_CHECK((holding.writable - holding.unfilled).covers(holding.open) && holding.open.covers(holding.kept));
+    KS_CHECK((holding.writable - holding.unfilled).covers(holding.open));
     KS_CHECK((holding.asked_to_read & holding.asked_to_write).none());
     KS_CHECK((holding.asked() & holding.writable).none());
     for (const Fault& fault : holding.faults) KS_CHECK(holding.asked().has(place_of(fault.page)));

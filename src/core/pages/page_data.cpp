@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <cstring>
+#include <utility>
 
 namespace keyspan::pages {
 
@@ -12,7 +13,7 @@ bool is_zero(const char* page) { return page[0] == 0 && std::memcmp(page, page +
 PageData PageData::blank(const PageSet& pages, Block& block) {
   if (pages.none()) return {};
   const size_t size = pages.count() * kPageSize;
-  block = allocate_block(size);
+  if (block == nullptr) block = allocate_block(size);
   return {pages, share(block, size)};
 }
 
@@ -38,18 +39,20 @@ PageData PageData::select(const PageSet& wanted) const {
   return chosen;
 }
 
+// Gaps take no bytes, so all that lies between two replaced runs is one slice, however scattered it is.
 void PageData::replace(const PageSet& replaced, const PageData& source) {
-  const PageSet kept = pages - replaced;
-  const PageSet taken = source.pages & replaced;
-  const PageSet merged = kept | taken;
+  const auto between = [](const PageData& data, unsigned first, unsigned end) {
+    const size_t start = data.pages.rank(first) * kPageSize;
+    return data.bytes.Subcord(start, data.pages.rank(end) * kPageSize - start);
+  };
   Bytes joined;
-  for (unsigned first = merged.next(0); first < kExtentPages;) {
-    const bool is_kept = kept.has(first);
-    const unsigned end = (is_kept ? kept : taken).run_end(first);
-    joined.Append((is_kept ? *this : source).run(first, end));
-    first = merged.next(end);
-  }
-  pages = merged;
+  unsigned done = 0;
+  replaced.for_each_run([&](unsigned first, unsigned end) {
+    joined.Append(between(*this, std::exchange(done, end), first));
+    joined.Append(between(source, first, end));
+  });
+  joined.Append(between(*this, done, kExtentPages));
+  pages = (pages - replaced) | (source.pages & replaced);
   bytes = std::move(joined);
 }
 

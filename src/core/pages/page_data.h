@@ -11,7 +11,7 @@ struct PageData {
   PageSet pages;
   Bytes bytes;  // those pages, in order
 
-  // Makes room for `pages`. The caller fills `block` before their bytes are read.
+  // Makes room for `pages`, unless `block` has it. The caller fills `block` before their bytes are read.
   static PageData blank(const PageSet& pages, Block& block);
 
   // For the result of blank(), once it is filled.

@@ -18,9 +18,7 @@ bool valid(const Command& command) {
   return std::visit(
       Overloaded{
           [](const Request& c) { return valid(c.extent) && valid(c.access) && c.needed.covers(c.remote_ok); },
-          [](const RemoteExec& c) {
-            return c.page < kMaxPages && x86::well_formed(c.execution.program, c.execution.registers);
-          },
+          [](const RemoteExec& c) { return c.page < kMaxPages && c.execution.well_formed(); },
           [](const Return& c) {
             return valid(c.extent) && c.rights.covers(c.changed) && valid(c.data, c.changed);
           },

@@ -43,6 +43,11 @@ void merge(Report& whole, const Report& part) {
   whole.answers.insert(part.answers.begin(), part.answers.end());
   whole.clocks.insert(part.clocks.begin(), part.clocks.end());
   whole.rebirths.insert(part.rebirths.begin(), part.rebirths.end());
+  for (const auto& [writer, traces] : part.traces) {
+    Traces& all = whole.traces[writer];
+    all = {std::min(all.lost_from, traces.lost_from), std::max(all.effects_until, traces.effects_until),
+           all.lost_elsewhere || traces.lost_elsewhere};
+  }
   if (!part.lost.empty()) merge_lost(whole.lost, part.lost);
   whole.hot.insert(whole.hot.end(), part.hot.begin(), part.hot.end());
   std::ranges::sort(whole.hot, {}, [](const HotPage& hot) {

@@ -42,7 +42,33 @@ struct Rebirth {
 };
 
 // What an operator has lost pages replaced with.
-enum class Remedy : uint8_t { Zeros, SavedCopy };
+enum class Remedy : uint8_t {
+  Zeros,
+  SavedCopy,
+  SavedCopyIfExact,  // only if that leaves what a kill of their writers could have left
+};
+
+// Why saved copies might leave anything else.
+enum class Doubt : uint8_t {
+  None,
+  LaterEffects,  // a later store or call of their writer may have survived
+  MayReturn,     // their writer may yet hand back later stores, to another segment
+  Lazy,          // calls do not wait for the segment's saves
+  Destroyed,     // by a hardware error, which their writer outlived
+  LostShard,     // with its record of later stores
+  SilentShard,
+};
+
+// What an expelled writer has left in one key space. The times are by its own clock.
+struct Traces {
+  Time lost_from = kNever;           // its lost stores to the segment came after this
+  Time effects_until = Time::min();  // what has survived came no later
+  bool lost_elsewhere = false;       // it has lost pages of other segments too
+
+  bool outlasts_lost_stores() const { return effects_until >= lost_from; }
+
+  KS_FIELDS(lost_from, effects_until, lost_elsewhere)
+};
 
 struct Report {
   uint64_t saved_pages = 0;     // that hold anything but zeros
@@ -63,9 +89,11 @@ struct Report {
   Bytes saved_copy;                    // see ReadSaved
   std::map<ShardId, Bytes> answers;    // to a SnapshotOrder
   std::map<ShardId, WallTime> clocks;  // of the shards where a Recover has spared pages
+  std::map<Origin, Traces> traces;
+  Doubt doubt = Doubt::None;  // see Cache::recover
 
   KS_FIELDS(saved_pages, resident_pages, lost_pages, lost, hot, lost_shards, silent_shards, cleared_shards,
-            lost_of, rebirths, found, recovered, later_losses, saved_copy, answers, clocks)
+            lost_of, rebirths, found, recovered, later_losses, saved_copy, answers, clocks, traces, doubt)
 };
 
 // Adds `part` to `whole`, puts the lists in order, joins neighbouring ranges and cuts the lists short.

@@ -132,6 +132,11 @@ double Budget::kept() const {
   return survivors_ == nodes_ ? 1 : kEvenness * std::min(1.0, std::max(share_, 1.0 / nodes_) * survivors());
 }
 
+double Budget::fullness() const {
+  return static_cast<double>(load() + unspent_) /
+         static_cast<double>(std::max<int64_t>(admission_limit(), 1));
+}
+
 int64_t Budget::spare_room() const {
   const bool is_crowded = share_ * std::min(survivors(), staying_) > kCrowded;
   return (is_crowded ? admission_limit() / 4 * 3 : copy_limit()) - load();

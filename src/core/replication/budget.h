@@ -64,6 +64,7 @@ class Budget {
   bool fits_spare_copy(int64_t bytes) const { return bytes <= spare_room(); }
   int64_t spare_room() const;
   bool fits_beside_repair(int64_t bytes) const { return load() + bytes <= admission_limit(); }
+  double fullness() const;  // with what is kept for quotas, as a part of admission_limit()
   Rationing rationing() const { return rationing_at(load()); }
   // Someone is rationed, or nearly. A program that is refused ends, and that gives a little back.
   bool is_short() const { return rationing_at(load() + admission_limit() / 16).any(); }

@@ -7,6 +7,14 @@ namespace {
 
 constexpr Duration kLongestWait = 250ms;  // a node that is silent for longer is suspected
 
+// A command's age leaves out its time on the way. The two wall clocks add that, but only if what they say can
+// be such a time. So neither a delay nor a wrong clock misplaces it by more than the longest wait.
+Duration age_of(const Made& made, WallTime now) {
+  const Duration ago = std::clamp<Duration>(made.ago, 0s, 24h);
+  const bool clocks_agree = made.at <= now - ago && made.at >= now - ago - kLongestWait;
+  return clocks_agree ? now - made.at : ago;
+}
+
 }  // namespace
 
 void Lineup::open(ShardId shard, const Replica::Sessions& sessions) {
@@ -22,8 +30,9 @@ void Lineup::open(ShardId shard, const Replica::Sessions& sessions) {
 bool Lineup::hold(Submit& submit) {
   const auto found = lines_.find(submit.shard);
   if (found == lines_.end()) return false;
-  WallTime& place = found->second.latest[submit.origin.node];
-  place = std::max(place, submit.made.value_or(clock_.wall()));
+  const Time made = clock_.now() - (submit.made ? age_of(*submit.made, clock_.wall()) : Duration());
+  Time& place = found->second.latest.try_emplace(submit.origin.node, made).first->second;
+  place = std::max(place, made);
   found->second.commands.emplace(place, std::move(submit));
   return true;
 }

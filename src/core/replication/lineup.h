@@ -13,8 +13,8 @@ namespace keyspan::replication {
 // blocked meanwhile are served in their turns. Each node sends them again as it hears of the new epoch, so
 // the head keeps them here until all have done so.
 //
-// No command here has been answered, and each node's stay in sequence. So any order is safe, and a wrong
-// clock or a late node costs only fairness.
+// No command here has been answered, and each node's stay in sequence. So any order is safe, and a late
+// node costs only fairness.
 class Lineup {
  public:
   Lineup(const ClusterMap& map, const Clock& clock) : map_(map), clock_(clock) {}
@@ -37,8 +37,8 @@ class Lineup {
   struct Line {
     Time until;
     absl::btree_set<NodeId> awaited;
-    std::multimap<WallTime, Submit> commands;
-    std::map<NodeId, WallTime> latest;  // of each node's commands
+    std::multimap<Time, Submit> commands;
+    std::map<NodeId, Time> latest;  // of each node's commands
   };
 
   const ClusterMap& map_;

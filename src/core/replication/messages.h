@@ -57,13 +57,21 @@ struct Entry {
   KS_FIELDS(wall, moment, map_version, keeper, origin, action, rationing)
 };
 
+// When a command that is sent again was made: see Lineup.
+struct Made {
+  WallTime at;
+  Duration ago{};  // by its node's steady clock, as it is sent
+
+  KS_FIELDS(at, ago)
+};
+
 // Caller to head.
 struct Submit {
   ShardId shard = 0;
   Epoch epoch = 0;
   Origin origin;
   Command command;
-  std::optional<WallTime> made;  // if it is sent again
+  std::optional<Made> made;
 
   KS_FIELDS(shard, epoch, origin, command, made)
 };

@@ -19,6 +19,9 @@ constexpr int64_t kHop = 64 << 10;
 // A move stalls its shard for about 12 hops, and takes two of the council's commits.
 constexpr int64_t kStall = 32 * kHop;
 
+// Where shards are larger than this, the spare is seldom empty, so its copies count too.
+constexpr int64_t kLargestCheapShard = 5 << 20;
+
 // A burst moves nothing. Small saves must go on for longer, since they gain only hops, and on a fast network
 // the council's disks take as long as hundreds of those.
 constexpr Duration shortest_spell(int64_t save) { return save >= kHop ? 200ms : 800ms; }
@@ -60,10 +63,6 @@ PageSteering::Traffic& PageSteering::traffic(ShardId shard, Time now) {
   return seen;
 }
 
-bool PageSteering::may_move(ShardId shard) const {
-  return !map_.shards[shard].move && size_of_(shard) <= kLargestShard;
-}
-
 void PageSteering::count(ShardId shard, NodeId caller, int64_t sent, int64_t answered) {
   if (sent < kPage && answered < kPage) return;
   const Time now = clock_.now();
@@ -71,10 +70,14 @@ void PageSteering::count(ShardId shard, NodeId caller, int64_t sent, int64_t ans
   seen.fetches += answered;
   if (sent < kPage) return;
 
-  const int64_t price = kStall + map_.settings.copies * size_of_(shard);
+  // Faults and saves stall while their shard is copied, but for less time than the saves that paid for it
+  // took.
+  const int64_t size = size_of_(shard);
+  const int64_t price =
+      kStall + map_.settings.copies * (size + std::max<int64_t>(size - kLargestCheapShard, 0));
   if (seen.all_saves > kMovesRemembered * price) seen.fade(1);
   seen.add_saves(caller, sent + 2 * kHop, now);
-  if (caller == self_ || now < seen.promised_until || !may_move(shard)) return;
+  if (caller == self_ || now < seen.promised_until || map_.shards[shard].move) return;
 
   // One of two equal writers gets the head, and keeps it. Pages with many readers stay spread over all nodes.
   const int64_t score = seen.saves_of(caller);
@@ -102,7 +105,8 @@ std::optional<ShardId> PageSteering::choose_spare(ShardId wanted, int64_t score,
   std::optional<std::tuple<int64_t, int64_t, int64_t, uint32_t, ShardId>> best;
   for (ShardId shard = map_.settings.object_shards; shard < map_.settings.shard_count(); ++shard) {
     const Chain& chain = map_.shards[shard].chain;
-    if (chain.empty() || chain.front() != self_ || !may_move(shard)) continue;
+    if (chain.empty() || chain.front() != self_ || map_.shards[shard].move) continue;
+    if (size_of_(shard) > std::max(kLargestCheapShard, score / map_.settings.copies)) continue;
     const Traffic& seen = traffic(shard, now);
     if (now < seen.promised_until || 8 * seen.saves_of(self_) > score) continue;
     const int64_t newcomers = std::ranges::count_if(

@@ -17,9 +17,6 @@ namespace keyspan::replication {
 // the council to exchange the chain for one of its own. See journal/decisions/heads-at-writers.md.
 class PageSteering {
  public:
-  // Larger ones stay, since faults and saves stall while their shard is copied.
-  static constexpr int64_t kLargestShard = 5 << 20;
-
   // Gives the size of this node's copy of a shard that it heads.
   using SizeOf = std::function<int64_t(ShardId)>;
 
@@ -49,7 +46,6 @@ class PageSteering {
   };
 
   Traffic& traffic(ShardId shard, Time now);
-  bool may_move(ShardId shard) const;
   bool is_repairing() const;
   std::optional<ShardId> choose_spare(ShardId wanted, int64_t score, Time now);
 

@@ -12,7 +12,7 @@ namespace keyspan::replication {
 namespace {
 
 constexpr Uid kUser = 7;
-constexpr int64_t kMegabyte = 1 << 20;
+constexpr int64_t kMiB = 1 << 20;
 
 // A "+" takes memory. Appends each command to a text and answers with all of it: early for a "?", and not at
 // all after "quietly". Tells the keeper of each expulsion.
@@ -21,7 +21,7 @@ class Log final : public Machine {
   void apply(const Origin& from, const Bytes& command, Step& step) override {
     if (command == "+") {
       if (!step.admits(kUser)) return step.notify(from, Bytes("no room"));
-      step.charge(kUser, 100 * kMegabyte);
+      step.charge(kUser, 100 * kMiB);
     }
     text_.Append(command);
     if (command.StartsWith("quietly")) return;
@@ -54,7 +54,11 @@ class ReplicationTest : public testing::Test, Clock {
               [&test](ShardId, Epoch epoch) { test.activatable_.insert(epoch); }),
           router(map, test, *this) {}
 
-    void send(NodeId to, Lane, Message message) override { test.wire_.push_back({id, to, encode(message)}); }
+    void send(NodeId to, Lane, Message message) override {
+      hurries += std::holds_alternative<Hurry>(message) ? 1 : 0;
+      test.wire_.push_back({id, to, encode(message)});
+    }
+    bool awaits(ShardId) const override { return has_waiting_thread; }
     void on_notice(ShardId, const Bytes& notice) override { heard.emplace_back(notice); }
     void on_preview(ShardId, const Bytes& notice) override {
       heard.push_back("preview " + std::string(notice));
@@ -67,6 +71,8 @@ class ReplicationTest : public testing::Test, Clock {
     ShardHost host;
     Router router;
     Texts heard;
+    bool has_waiting_thread = false;
+    int hurries = 0;
   };
 
   ReplicationTest() {
@@ -140,7 +146,7 @@ class ReplicationTest : public testing::Test, Clock {
   }
 
   void limit_memory(NodeId node, int64_t megabytes) {
-    admission(node).budget().on_reading({.limit = megabytes * kMegabyte});
+    admission(node).budget().on_reading({.limit = megabytes * kMiB});
     admission(node).flush();
     run();
   }
@@ -197,8 +203,8 @@ TEST_F(ReplicationTest, AHeadRefusesWhatOnlyItsTailHasNoRoomFor) {
   call("+");
   run();
   EXPECT_EQ(heard(), (Texts{"+", "no room", "++"}));
-  EXPECT_EQ(admission(1).budget().used(), 200 * kMegabyte);
-  EXPECT_EQ(admission(2).budget().used(), 200 * kMegabyte);
+  EXPECT_EQ(admission(1).budget().used(), 200 * kMiB);
+  EXPECT_EQ(admission(2).budget().used(), 200 * kMiB);
 }
 
 TEST_F(ReplicationTest, AShardServesWhileItsMoveWaitsForRoomAndItsChargeMovesWithIt) {
@@ -216,7 +222,7 @@ TEST_F(ReplicationTest, AShardServesWhileItsMoveWaitsForRoomAndItsChargeMovesWit
   publish();
   activate();
   EXPECT_EQ(admission(3).copies_refused(), 0U);
-  EXPECT_EQ(admission(3).budget().used(), 100 * kMegabyte);
+  EXPECT_EQ(admission(3).budget().used(), 100 * kMiB);
   EXPECT_EQ(admission(2).budget().used(), 0);
 }
 
@@ -397,6 +403,22 @@ TEST_F(ReplicationTest, ALostShardIsReportedUntilItIsBornAgain) {
   call("c");
   run();
   EXPECT_EQ(heard(), (Texts{"a", "lost", "lost", "c"}));
+}
+
+TEST_F(ReplicationTest, OnlyANodeThatWaitsHurriesARepair) {
+  map_.settings.object_shards = 0;
+  publish();
+  for (auto& [id, peer] : peers_) peer.router.submit(0, Bytes("answered"));
+  peers_.at(1).router.submit_unawaited(0, Bytes("quietly"));
+  run();
+  held_ = {2};
+  peers_.at(3).has_waiting_thread = true;
+  call("unanswered");
+  propose(2, {1, 3}, 1);
+  peers_.at(1).router.submit_unawaited(0, Bytes("quietly"));
+  EXPECT_EQ(peers_.at(1).hurries, 0);
+  EXPECT_EQ(peers_.at(3).hurries, 1);
+  EXPECT_EQ(peers_.at(4).hurries, 1);
 }
 
 TEST(CopyQueue, CopiesObjectsThenAwaitedPagesThenTheRestAWindowAtATime) {

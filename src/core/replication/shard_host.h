@@ -29,7 +29,7 @@ class ShardHost {
   void on_message(NodeId from, Message message);
   void on_map(const MapChange& change);
 
-  Time next_deadline() const { return lineup_.next_deadline(); }
+  Time next_deadline() const { return steering_.has_crowds() ? Time::min() : lineup_.next_deadline(); }
   void tick();
 
   // Does a bounded amount of work on the copies whose turn has come. True if there was any.
@@ -52,6 +52,7 @@ class ShardHost {
   }
 
   Admission& admission() { return admission_; }
+  const Admission& admission() const { return admission_; }
   Steering& steering() { return steering_; }
   PageSteering& page_steering() { return page_steering_; }
 

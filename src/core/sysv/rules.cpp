@@ -13,6 +13,7 @@
 #include "sysv/address.h"
 #include "sysv/named_semaphore.h"
 #include "sysv/objects/semaphores.h"
+#include "sysv/overcommit.h"
 #include "sysv/segment_maker.h"
 
 namespace keyspan::sysv {
@@ -135,7 +136,9 @@ int creation_error(const Get& get, const Credentials& who, const Limits& limits)
   if (get.size > UINT64_MAX - (kPageSize - 1)) return ENOSPC;
   if ((get.flags & SHM_HUGETLB) != 0)
     return who.cap_ipc_lock ? ENOMEM : EPERM;  // a machine with no huge pages
-  return get.size > INT64_MAX ? EINVAL : 0;
+  if (get.size > INT64_MAX) return EINVAL;
+  if ((get.flags & (kExceedsMemory | SHM_NORESERVE)) != kExceedsMemory) return 0;
+  return units_of(get.kind, get.size) > limits.shmall ? ENOSPC : ENOMEM;
 }
 
 uint64_t units_of(Kind kind, uint64_t size) {
@@ -221,13 +224,11 @@ std::optional<SyncCall> as_sync_call(const Subject& subject, const Request& requ
   bool raises = false;
   bool tests = false;
   uint64_t numbers = 0;  // a bit for each, modulo 64
-  call.undone = true;
   for (const SemOp& op : operate->ops) {
     (op.change < 0 ? lowers : op.change > 0 ? raises : tests) = true;
     numbers |= uint64_t{1} << (op.number % 64);
     if (op.change == 0) continue;
     call.key += std::rotl((op.number + uint64_t{1}) * kSpread, op.number % 61) * kSpread;
-    call.undone &= (op.flags & SEM_UNDO) != 0;
   }
   if (!lowers && !raises) call.key ^= numbers * kSpread;
   if (lowers != raises)

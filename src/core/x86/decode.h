@@ -35,4 +35,11 @@ bool set_address(const ZydisDecodedOperand& operand, uint64_t next, Instruction&
 // Empty unless it works on general registers and can be run.
 std::optional<Instruction> translate_general(const Decoded& decoded, uint64_t rip);
 
+// The same for any instruction. A vector register that it names is added to `vectors`.
+std::optional<Instruction> translate_decoded(const Decoded& decoded, uint64_t rip,
+                                             std::vector<uint8_t>& vectors);
+
+// Whether it may keep later loads from passing earlier stores.
+bool is_fence(const ZydisDecodedInstruction& head);
+
 }  // namespace keyspan::x86

@@ -11,6 +11,7 @@
 #include <map>
 #include <random>
 
+#include "x86/rehearsal/machine.h"
 #include "x86/saved_vectors.h"
 #include "x86/translate.h"
 
@@ -257,6 +258,139 @@ TEST_F(Processor, AgreesOnRandomInstructions) {
   }
 }
 
+// The same for the further instructions that a rehearsal knows.
+class RehearsingProcessor : public Processor, rehearsal::Bus {
+ protected:
+  using Action = rehearsal::Action;
+
+  std::string random_step() {
+    const auto any = [&](unsigned kept = 0xff, unsigned set = 0) {
+      return static_cast<char>((random_() & kept) | set);
+    };
+    const auto mostly = [&](unsigned bits) { return below(3) == 0 ? 0 : bits; };
+    const unsigned map = 1 + below(3);
+    const uint64_t encoding = below(4);
+    std::string bytes;
+    if (encoding == 0) bytes = {'\xc4', any(0xe0, map), any(0xff, mostly(0x78))};
+    if (encoding == 1) bytes = {'\x62', any(0xf0, map), any(0xff, mostly(0x78) | 4), any(0xef, mostly(8))};
+    if (encoding > 1) {
+      while (below(2) == 0) bytes += "\x66\x66\x66\xf2\xf3\xf3"[below(6)];
+      if (below(2) == 0) bytes += any(0x0f, 0x40);
+      if (encoding == 2) bytes += std::array{"\x0f", "\x0f\x38", "\x0f\x3a"}[map - 1];
+    }
+    bytes += {any(), any(0xff, below(2) * 0xc0)};
+    while (bytes.size() < ZYDIS_MAX_INSTRUCTION_LENGTH) bytes += any(below(2) == 0 ? 0x0f : 0xff);
+    return bytes;
+  }
+
+  // Elements are often equal, or zero.
+  void fill(std::span<uint8_t> bytes) {
+    for (size_t place = 0; place < bytes.size(); place += 8) {
+      const uint64_t word = below(2) == 0 ? value() : random_() & 0x8000'0001'0000'0100;
+      std::memcpy(&bytes[place], &word, 8);
+    }
+  }
+
+  void check_step(std::string bytes) {
+    const std::optional<rehearsal::Step> step = rehearsal::decode_step(bytes);
+    if (!step || step->is_relative || step->is_thread_local || is_jump(*step)) return;
+    if (step->is_locked && step->instruction.memory() != nullptr)
+      return;  // as a Program's, which may be slow
+    bytes.resize(step->instruction.length);
+    ZydisDecodedInstruction head;
+    ZydisDecoderDecodeInstruction(&decoder_, nullptr, bytes.data(), bytes.size(), &head);
+    if (by_mnemonic_[head.mnemonic] >= 400) return;
+
+    rehearsal::ThreadState state{.registers = random_registers()};
+    aim_all(*step, state.registers);
+    area_.fill(0);
+    SavedVectors saved(area_);
+    saved.set_mxcsr(kMaskedExceptions | below(1 << 16));
+    Vector vector;
+    for (unsigned i = 0; i < 32; ++i) {
+      fill(vector);
+      saved.set(i, vector);
+      saved.set_mask(i % 8, value());
+    }
+    state.load(saved);
+    asm("fnstcw %0" : "=m"(state.control_word));
+    fill(copy_);
+    std::ranges::copy(copy_, page_);
+    const Registers start = state.registers;
+    if (!rehearsal::Machine(*step, state, *this).run()) return;
+
+    SCOPED_TRACE(fmt::format("{}: {:02x}", ZydisMnemonicGetString(head.mnemonic),
+                             fmt::join(std::vector<uint8_t>(bytes.begin(), bytes.end()), " ")));
+    const uint32_t usual = _mm_getcsr();
+    rehearsal::ThreadState real{.registers = natively(bytes, start)};
+    _mm_setcsr(usual);
+    real.load(saved);
+    uint64_t undefined = head.cpu_flags == nullptr ? 0 : head.cpu_flags->undefined;
+    const uint64_t count = (step->has_immediate ? step->instruction.immediate : start.general[kRcx]) % 32;
+    if ((step->action == Action::ShiftLeft || step->action == Action::ShiftRight) &&
+        count >= head.operand_width)
+      undefined |= 1;
+    EXPECT_EQ(state.registers.flags & ~undefined, real.registers.flags & ~undefined);
+    EXPECT_EQ(state.registers.general, real.registers.general);
+    EXPECT_TRUE(state.registers.vectors == real.registers.vectors);
+    EXPECT_EQ(state.registers.mxcsr, real.registers.mxcsr);
+    EXPECT_EQ(state.masks, real.masks);
+    EXPECT_EQ(state.registers.rip, bytes.size());
+    EXPECT_EQ(std::memcmp(copy_.data(), page_, kPageSize), 0);
+    ++by_mnemonic_[head.mnemonic];
+    ++by_action_[step->action];
+  }
+
+  // rehearsal_test.cpp has those.
+  static bool is_jump(const rehearsal::Step& step) {
+    return (step.action >= Action::Call && step.action <= Action::JumpIfNoCount) ||
+           step.instruction.operation == Operation::Jump || step.instruction.operation == Operation::JumpIf;
+  }
+
+  std::map<Action, int> by_action_;
+
+ private:
+  void aim_all(const rehearsal::Step& step, Registers& registers) {
+    if (step.action >= Action::Push && step.action <= Action::FillString) {
+      for (size_t pointer = kRsp; pointer < 8; ++pointer)
+        registers.general[pointer] = page_address() + below(kPageSize);
+      registers.general[kRcx] = below(100);
+    }
+    Instruction access = step.instruction;
+    if (access.memory() == nullptr) access.source = {Operand::Kind::Memory, 0, sizeof(Vector)};
+    aim(access, registers);
+  }
+
+  bool holds(uint64_t address, size_t size) const {
+    return address - page_address() < kPageSize && address - page_address() + size <= kPageSize;
+  }
+
+  bool load(uint64_t address, std::span<uint8_t> bytes) override {
+    if (holds(address, bytes.size()))
+      std::copy_n(&copy_[address - page_address()], bytes.size(), bytes.begin());
+    return holds(address, bytes.size());
+  }
+
+  bool store(uint64_t address, std::span<const uint8_t> bytes) override {
+    if (holds(address, bytes.size())) std::ranges::copy(bytes, &copy_[address - page_address()]);
+    return holds(address, bytes.size());
+  }
+
+  std::array<uint8_t, kPageSize> copy_{};
+  std::map<ZydisMnemonic, int> by_mnemonic_;
+};
+
+TEST_F(RehearsingProcessor, AgreesOnRandomInstructions) {
+  for (int count = 0; count < 6'000'000 && !HasFailure(); ++count) check_step(random_step());
+  if (!__builtin_cpu_supports("avx512bw")) return;
+  for (int number = 0; number < static_cast<int>(Action::Count); ++number) {
+    const auto action = static_cast<Action>(number);
+    if (!is_jump({.action = action})) {
+      EXPECT_GT(by_action_[action], 20) << "action " << number;
+    }
+  }
+}
+
 TEST_F(Processor, AgreesOnEveryJump) {
   for (int trial = 0; trial < 5000; ++trial) {
     // mov rbx, [rdi]; a jump over the next; not rbx; add rbx, [rdi]
@@ -317,6 +451,14 @@ TEST_F(Processor, LeavesAnEndlessLoopAtItsStart) {
   EXPECT_EQ(interpret("\x48\xff\x07\x48\xff\x47\x08\xeb\xf7", registers), 0);
   EXPECT_TRUE(effect_.looping);
   EXPECT_EQ(std::memcmp(page_, page_ + 8, 8), 0);
+}
+
+TEST_F(Processor, FinishesTheSearchOfATableThatFillsThePage) {
+  Registers registers;  // again: cmp [rdi+rcx*8], eax; jb done; inc rcx; cmp rcx, rdx; jne again; done: inc
+                        // byte [rdi]
+  registers.general[kRdx] = kPageSize / 8;
+  EXPECT_EQ(interpret("\x39\x04\xcf\x72\x08\x48\xff\xc1\x48\x39\xd1\x75\xf3\xfe\x07", registers), 15);
+  EXPECT_FALSE(effect_.looping);
 }
 
 TEST_F(Processor, StopsBeforeAStoreThatItMayNotMake) {

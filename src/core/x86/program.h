@@ -166,13 +166,15 @@ struct Effect {
   bool looping = false;  // the thread would have gone on for long
   bool waiting = false;  // it would spin until another thread changed the page
   uint8_t next = 0;      // the instruction at which it stopped, if the program has it
+  uint16_t steps = 0;
 
-  KS_FIELDS(stored, changed, looping, waiting, next)
+  KS_FIELDS(stored, changed, looping, waiting, next, steps)
 };
 
 // A bit for each 16 bytes of a page.
 inline constexpr size_t kGrain = 16;
 using Grains = std::bitset<kPageSize / kGrain>;
+bool touches(const Grains& grains, size_t place, size_t size);
 
 // Words of the thread's own memory as they were a moment ago. They serve as constants until the program
 // touches a part of the page that has changed since, for until then all its loads could have been made at

@@ -17,6 +17,7 @@ using Kind = Operand::Kind;
 using enum Operation;
 
 // Past the first limit a loop is left at its start, where it holds no lock. Past the second, anywhere.
+// One that has only loaded gets the second, which is enough to search a table that fills the page.
 constexpr unsigned kEnoughSteps = 1024;
 constexpr unsigned kMostSteps = 4096;
 
@@ -386,7 +387,7 @@ Flow execute(const Instruction& instruction, Registers& registers, char* memory)
   return Executor(instruction, registers, memory).execute();
 }
 
-static bool touches(const Grains& grains, size_t place, size_t size) {
+bool touches(const Grains& grains, size_t place, size_t size) {
   for (size_t grain = place / kGrain; grain * kGrain < place + size; ++grain) {
     if (grains[grain]) return true;
   }
@@ -413,7 +414,6 @@ Effect run(const Program& program, Registers& registers, uint64_t page_address,
   // length.
   std::optional<std::tuple<uint8_t, std::array<uint64_t, 16>, uint64_t>> been;
   unsigned laps = 0;
-  unsigned steps = 0;
   uint8_t& next = effect.next = first;
   while (next != kNone) {
     const Instruction& instruction = program[next];
@@ -439,7 +439,7 @@ Effect run(const Program& program, Registers& registers, uint64_t page_address,
     next = jumps ? instruction.taken : instruction.next;
     if (std::memcmp(old.data(), memory, stored) != 0) been.reset();
 
-    effect.looping = ++steps >= (next == 0 ? kEnoughSteps : kMostSteps);
+    effect.looping = ++effect.steps >= (next == 0 && effect.stored ? kEnoughSteps : kMostSteps);
     if (effect.looping) break;
     if (!jumps || !instruction.jumps_back()) continue;
     // A lap that changed nothing is a wait for another thread, which cannot come while this one is here.

@@ -10,7 +10,8 @@ namespace keyspan::x86 {
 namespace {
 
 constexpr size_t kMxcsr = 24;
-constexpr unsigned kSse = 1;    // its component
+constexpr unsigned kSse = 1;  // its component
+constexpr unsigned kMasks = 5;
 constexpr size_t kInUse = 512;  // the byte with a bit for each component that is not all zeros
 
 // One component of the area holds the same slice of 16 registers.
@@ -48,6 +49,16 @@ const std::vector<Slice>& slices() {
   return all;
 }
 
+[[gnu::target("xsave")]] size_t find_masks() {
+  return (_xgetbv(0) >> kMasks & 1) != 0 ? ask_processor(kMasks) : 0;
+}
+
+// Where they lie, or 0 if the machine has none.
+size_t masks_offset() {
+  static const size_t offset = find_masks();
+  return offset;
+}
+
 }  // namespace
 
 size_t SavedVectors::size() {
@@ -63,6 +74,21 @@ Vector SavedVectors::get(unsigned number) const {
   }
   return value;
 }
+
+uint64_t SavedVectors::mask(unsigned number) const {
+  uint64_t value = 0;
+  if (masks_offset() != 0)
+    std::memcpy(&value, &area_[masks_offset() + number * sizeof(value)], sizeof(value));
+  return value;
+}
+
+void SavedVectors::set_mask(unsigned number, uint64_t value) {
+  if (masks_offset() == 0 || value == mask(number)) return;
+  std::memcpy(&area_[masks_offset() + number * sizeof(value)], &value, sizeof(value));
+  area_[kInUse] |= 1U << kMasks;
+}
+
+uint16_t SavedVectors::control_word() const { return area_[0] | area_[1] << 8; }
 
 uint32_t SavedVectors::mxcsr() const {
   uint32_t value = 0;
@@ -84,6 +110,9 @@ void SavedVectors::set(unsigned number, const Vector& value) {
     if (std::ranges::equal(bytes, area_.subspan(slice.offset_of(number), slice.size))) continue;
     std::ranges::copy(bytes, &area_[slice.offset_of(number)]);
     area_[kInUse] |= 1U << slice.component;
+    const auto is_zero = [](uint8_t byte) { return byte == 0; };
+    if (slice.component != kSse && std::ranges::all_of(area_.subspan(slice.offset, 16 * slice.size), is_zero))
+      area_[kInUse] &= ~(1U << slice.component);
   }
 }
 

@@ -16,6 +16,10 @@ class SavedVectors {
   Vector get(unsigned number) const;
   void set(unsigned number, const Vector& value);
 
+  uint64_t mask(unsigned number) const;
+  void set_mask(unsigned number, uint64_t value);
+
+  uint16_t control_word() const;  // of the x87
   uint32_t mxcsr() const;
   void set_mxcsr(uint32_t value);
 

@@ -233,11 +233,6 @@ bool translate_vector(const Decoded& decoded, uint64_t rip, VectorMove move, Ins
   return true;
 }
 
-bool is_fence(const ZydisDecodedInstruction& head) {
-  return (head.attributes & ZYDIS_ATTRIB_HAS_LOCK) != 0 || head.mnemonic == ZYDIS_MNEMONIC_XCHG ||
-         head.mnemonic == ZYDIS_MNEMONIC_MFENCE;
-}
-
 // The stack and static data are seldom in a segment.
 bool may_touch_segment(const Instruction& instruction) {
   return instruction.memory() != nullptr && instruction.base != kRsp &&
@@ -325,6 +320,11 @@ bool sweeps(const Code& code, uint64_t rip, const Instruction& access) {
 
 }  // namespace
 
+bool is_fence(const ZydisDecodedInstruction& head) {
+  return (head.attributes & ZYDIS_ATTRIB_HAS_LOCK) != 0 || head.mnemonic == ZYDIS_MNEMONIC_XCHG ||
+         head.mnemonic == ZYDIS_MNEMONIC_MFENCE;
+}
+
 std::optional<uint8_t> general_number(ZydisRegister name) {
   const ZydisRegister whole = ZydisRegisterGetLargestEnclosing(ZYDIS_MACHINE_MODE_LONG_64, name);
   if (ZydisRegisterGetClass(whole) != ZYDIS_REGCLASS_GPR64) return std::nullopt;
@@ -351,14 +351,18 @@ std::optional<Instruction> translate_general(const Decoded& decoded, uint64_t ri
   return set_operands(decoded, rip, instruction) ? std::optional(instruction) : std::nullopt;
 }
 
+std::optional<Instruction> translate_decoded(const Decoded& decoded, uint64_t rip,
+                                             std::vector<uint8_t>& vectors) {
+  const std::optional<VectorMove> move = vector_move(decoded.head.mnemonic);
+  Instruction instruction{.length = decoded.head.length};
+  if (move && translate_vector(decoded, rip, *move, instruction, vectors)) return instruction;
+  const std::optional<Combination> how = combination(decoded.head.mnemonic);
+  return how ? translate_combination(decoded, rip, *how, vectors) : translate_general(decoded, rip);
+}
+
 std::optional<Instruction> translate_one(const Code& code, uint64_t rip, std::vector<uint8_t>& vectors) {
   const std::optional<Decoded> decoded = decode(code, rip);
-  if (!decoded) return std::nullopt;
-  const std::optional<VectorMove> move = vector_move(decoded->head.mnemonic);
-  Instruction instruction{.length = decoded->head.length};
-  if (move && translate_vector(*decoded, rip, *move, instruction, vectors)) return instruction;
-  const std::optional<Combination> how = combination(decoded->head.mnemonic);
-  return how ? translate_combination(*decoded, rip, *how, vectors) : translate_general(*decoded, rip);
+  return decoded ? translate_decoded(*decoded, rip, vectors) : std::nullopt;
 }
 
 Translation translate(const Code& code, uint64_t rip, bool may_store) {
@@ -380,7 +384,7 @@ Translation translate(const Code& code, uint64_t rip, bool may_store) {
 
   if (include(rip) == kNone || program.front().memory() == nullptr) return {};
   if (program.front().operation == Divide || program.front().operation == DivideSigned) return {};
-  if (sweeps(code, rip, program.front())) return {};
+  if (sweeps(code, rip, program.front())) return {.sweeps = true};
   for (size_t i = 0; i < program.size(); ++i) {
     const Instruction instruction = program[i];
     const uint64_t after = addresses[i] + instruction.length;

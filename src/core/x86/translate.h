@@ -20,6 +20,8 @@ struct Translation {
   std::vector<uint8_t> fixed_loads;
 
   bool fences = false;  // some instruction keeps later loads from passing earlier stores
+  bool sweeps = false;  // the program is empty, since its loop steps along an array and also does more
+  bool can_be_rehearsed = false;  // the first instruction
 };
 
 // Translates the instruction at `rip`, and what may follow it as far as that leads to more memory accesses.

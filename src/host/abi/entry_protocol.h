@@ -32,15 +32,18 @@ inline constexpr char kIpcViewPath[] = "/run/keyspan/ipc/";
 inline constexpr char kProcListings[] = "sysvipc";
 inline constexpr char kProcLimits[] = "sys/kernel";
 
-// Copies of /proc/PID for other nodes' processes. Each belongs to its process's user, who must not change it,
-// so the source is in a folder that only root can enter, and programs see a read-only mount.
-inline constexpr char kMirrorSource[] = "private/proc";
-inline constexpr char kMirrorDirectory[] = "proc";
+// Copies of /proc/PID for other nodes' processes; see agent::CopiesFolder.
+inline constexpr char kCopiesDirectory[] = "copies";
+inline constexpr char kCopiesPath[] = "/run/keyspan/copies/";
 inline constexpr char kMirroredFiles[][8] = {"stat",    "statm",  "status", "comm",
                                              "cmdline", "limits", "cgroup"};
 inline constexpr char kMirroredLinks[][8] = {"exe", "cwd"};
 inline constexpr char kOwnersFolder[] = ".own";  // has the links, which other users may not read
-// Where programs see them. A folder's or file's time of access stands for its process's time of birth.
+
+// Lists of other nodes' processes: where the agent writes them, and where programs see a read-only mount of
+// that.
+inline constexpr char kMirrorSource[] = "private/proc";
+inline constexpr char kMirrorDirectory[] = "proc";
 inline constexpr char kMirrorPath[] = "/run/keyspan/proc/";
 
 // With this value, a request for a copy gives only the process's children: their pids, in 32 bits each, in a
@@ -48,7 +51,12 @@ inline constexpr char kMirrorPath[] = "/run/keyspan/proc/";
 inline constexpr int64_t kOnlyChildren = 1;
 inline constexpr char kChildrenEnding[] = ".children";
 
-constexpr bool is_in_mirror(std::string_view path) { return path.starts_with(kMirrorPath); }
+// With this value and the caller's own pid, it gives its key space's processes on all nodes, in ascending
+// order.
+inline constexpr int64_t kWholeKeySpace = 2;
+inline constexpr char kKeySpaceEnding[] = ".space";
+
+constexpr bool is_in_mirror(std::string_view path) { return path.starts_with(kCopiesPath); }
 
 constexpr bool is_mirrored_link(std::string_view entry) {
   return std::ranges::any_of(kMirroredLinks, [&](const char* known) { return entry == known; });
@@ -65,13 +73,14 @@ inline constexpr char kOwnShm[] = "keyspan-shm";
 // entry.sock carries packets of one of these bytes and then text. Only root may connect.
 enum class EntryPacket : char {
   Knock = 'K',  // runner: the name of a key space, or nothing for the one that it is in
-  // agent: that name, a blank and the shim's real path, with descriptors of init, a cgroup, a lifeline and,
-  // in a named space, a time namespace
+  // agent: that name, a blank and the shim's real path, with descriptors of init, a cgroup, a lifeline, the
+  // tracers' findings and, in a named space, a time namespace
   Welcome = 'W',
-  Trace = 'T',    // runner: a socket, which is to be the standard input of `keyspan-enter kTracerMode`
-  Ended = 'E',    // runner: the program has ended
-  Settled = 'S',  // agent: its undo and detaches are committed; any text is a likely reason for a SIGKILL
-  Refused = 'R',  // agent: why the program may not enter, or was killed
+  Trace = 'T',      // runner: a socket, which is to be the standard input of `keyspan-enter kTracerMode`
+  Ended = 'E',      // runner: the program has ended; any text is its job's spread::Plan
+  Unstarted = 'U',  // agent, before Settled: the programs of that plan which the job has not started
+  Settled = 'S',    // agent: its undo and detaches are committed; any text is a likely reason for a SIGKILL
+  Refused = 'R',    // agent: why the program may not enter, or was killed
 };
 
 // How the text of a refusal begins if the space does not exist, and the runner may not make it.

@@ -16,7 +16,7 @@
 
 namespace keyspan::programs {
 
-inline constexpr uint32_t kSlotProtocol = 3;
+inline constexpr uint32_t kSlotProtocol = 4;
 
 // In the node's run folder.
 inline constexpr char kSocketName[] = "programs.sock";
@@ -47,7 +47,6 @@ constexpr bool is_answer(int64_t returned) { return from_answer(returned) > -409
 inline constexpr int64_t kHandleFirst = -513;  // let the due handlers run, then call again without sleeping
 inline constexpr int64_t kResubmit = -514;     // call again
 inline constexpr int64_t kNoSlot = -515;       // ask for a slot, then call again
-inline constexpr int64_t kOverflow = -517;     // the agent could not write a large output: see Op::Measure
 
 enum class Op : uint32_t {
   // In the order of kCallNames.
@@ -60,7 +59,7 @@ enum class Op : uint32_t {
   Semop,
   Msgsnd,
   Msgrcv,
-  Ftok,      // the data is a sysv::Sighting or a sysv::Memo
+  Ftok,  // the data is a sysv::Sighting or a sysv::Memo; flags: 1 for a memo of the user's, in no key space
   Resident,  // id: a segment, whose pages in memory are counted
 
   Kill,       // id: a pid of another node, or minus a process group; number: the signal
@@ -72,29 +71,25 @@ enum class Op : uint32_t {
   Clone,      // before and after making a process with CLONE_SYSVSEM
   Device,     // flags: a device; value, size: its mount's two ids. See abi/device_table.h; the result is the
               // user
-  FindFile,   // id: a pid of the node to ask; the data is a real path. ENOENT if nothing is there
+  FindFile,   // id: a pid of the node to ask, or 0 for all others; the data is a real path. ENOENT if nothing
+              // is there
   Unlist,     // id: a named semaphore; the data is its name. Removes the links that listings have made for it
   Unshare,    // after unshare(CLONE_SYSVSEM)
   Announce,   // the slot has an open Intent
-  Detached,   // answer once the homes know what is mapped here
   Pager,      // the data is a pager::Request
   Signalled,  // id: as for kill, on this node. Answer once the calls that the signal ends are settled
-
-  // For a call that gave kOverflow. id: its ticket.
-  Measure,  // gives that call's Outcome
-  Fetch,    // size: an offset in its output. The piece at 0 comes last
 };
 
 constexpr bool names_object(Op op) { return op <= Op::Msgrcv; }
 constexpr bool may_sleep(Op op) { return op >= Op::Semop && op <= Op::Msgrcv; }
 
 // The others' output goes straight to the program's buffer, where a handler that jumps cannot lose it.
-constexpr bool gives_outcome(Op op) { return op <= Op::Shmget || (!names_object(op) && op != Op::Fetch); }
+constexpr bool gives_outcome(Op op) { return op <= Op::Shmget || !names_object(op); }
 
 // The output of a successful call that has none for the program.
 struct Outcome {
   int64_t value = 0;
-  uint64_t detail = 0;  // after a get, 1 if it created the object; after Measure, the output's length
+  uint64_t detail = 0;  // after a get, 1 if it created the object
 };
 
 // The signals that programs send to end or stop others.
@@ -153,15 +148,17 @@ struct alignas(64) Slot {
   // Set before the frame is filled, and cleared by the answer. If the ioctl names another, a handler has used
   // the slot meanwhile.
   std::atomic<Ticket> ticket;
-  std::atomic<uint32_t> parked;    // a call is open, though its ioctl has returned; see Dispatcher::park
-  std::atomic<uint32_t> closed;    // the agent has forgotten this slot's thread
-  std::atomic<uint32_t> outdated;  // a new slot would come with other CallLimits
-  std::atomic<uint64_t> began;     // as in Intent, of the last call that was submitted
+  std::atomic<uint32_t> parked;          // a call is open, though its ioctl has returned; see sysv::HeldCalls
+  std::atomic<uint32_t> closed;          // the agent has forgotten this slot's thread
+  std::atomic<uint32_t> outdated;        // a new slot would come with other CallLimits
+  std::atomic<uint64_t> began;           // as in Intent, of the last call that was submitted
   std::atomic<uint64_t> intended_since;  // with intended_id, an Intent that is open
   std::atomic<int32_t> intended_id;
   // A socket's number plus 1, at which a thread that cannot reach kSocketName wants the call file. The agent
   // clears it once it has tried.
   std::atomic<int32_t> return_address;
+  std::atomic<uint32_t> keys_shown;  // differs for each filling of its ShownKeys; 0 while they are hidden
+  std::atomic<uint32_t> own_gets;    // that the thread has answered from them
   Frame frame;
   CallSite site;
   int64_t head_start;  // nanoseconds from the last call's start to its answer, or to an earlier signal

@@ -2,8 +2,6 @@
 
 // How the shim learns of spread workers; see journal/decisions/spreading-workers.md. Needs no C++ runtime.
 
-#include <linux/limits.h>
-
 #include <cstdint>
 
 namespace keyspan::spread {
@@ -16,6 +14,9 @@ inline constexpr char kGuestMarksPath[] = "/run/keyspan/guests/";
 
 // A file there whose name ends so says that the origin knows all members of the group that this pid leads.
 inline constexpr char kGroupMark[] = ".group";
+
+// A guest's own file ends so while it is only the copy of a forked child, which may yet stay at its origin.
+inline constexpr char kArrivalMark[] = ".arriving";
 
 // Of a stand-in's child, which is no child of the worker's.
 inline constexpr char kWitnessName[] = "keyspan-witness";
@@ -31,26 +32,7 @@ inline constexpr int64_t kFlushStandIns = 2;
 // gives ESRCH.
 inline constexpr int64_t kWorkerOnly = 3;
 
-// A forwarded regular file has one of these inode numbers, which fit a 32-bit program. This attribute of it
-// holds what stat gives for the real file, on every node.
-inline constexpr uint64_t kFirstForwardedInode = 0x6b73'7000;
-inline constexpr uint64_t kMostFiles = 64;  // open in one worker as it starts
-inline constexpr char kIdentityAttribute[] = "user.keyspan.identity";
-
-// And this one what ftok gives for it without a project, or -errno, in 64 bits.
-inline constexpr char kKeyAttribute[] = "user.keyspan.key";
-
-struct FileIdentity {
-  uint64_t device = 0;
-  uint64_t inode = 0;
-};
-
-// A file has this one only if the real file is on a disk of the worker's own machine.
-inline constexpr char kPlaceAttribute[] = "user.keyspan.place";
-
-struct FilePlace {
-  FileIdentity identity;  // as the kernel gives it
-  char path[PATH_MAX] = {};
-};
+// The same, for the process whose pidfd the sender has at the descriptor in the value's upper half.
+inline constexpr uint32_t kWorkerByHandle = 5;
 
 }  // namespace keyspan::spread

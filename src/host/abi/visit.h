@@ -34,8 +34,9 @@ struct Visit {
 // environment for an exec, or 0. Without a result, the program's call goes on to the kernel.
 inline constexpr long kLeaveCall = SYS_tuxcall;
 
-// With this as its third argument, that call is an ioctl whose own third comes fourth, and the visit goes on
-// after it. The thread sleeps under the program's mask. A signal stays pending, and a restart gives EINTR.
+// With this as its third argument, that call becomes a marked one whose number is the sixth, and whose own
+// third comes fourth. The visit goes on after it. The thread sleeps under the program's mask. A signal stays
+// pending, and a restart gives EINTR for an ioctl, or else the kernel's own code.
 // With a nonzero fifth, a process's only thread gets EAGAIN instead if a signal is pending already.
 inline constexpr long kOnlyToCall = -1;
 

@@ -38,6 +38,7 @@ Json describe_nodes(const ClusterMap& map, const council::Status& council) {
         {"address", to_string(address)},
         {"domain", member.domain},
         {"state", state_of(member)},
+        {"relieved_because", member.is_relieved() ? Json(describe(member.relief)) : Json()},
         {"incarnation", member.incarnation},
         {"first_pid", member.pids.first},
         {"pid_count", member.pids.count},
@@ -153,6 +154,25 @@ void drain(Agent& agent, const Json& request, const admin::Server::Reply& reply)
   agent.drains().begin(node, request.value("shards_only", false), reply);
 }
 
+// Asks the council once, unless the map shows the wish met.
+Json relieve(Agent& agent, const Json& request) {
+  const ClusterMap& map = agent.node().map();
+  const NodeId node = request.contains("node") ? named_node(map, request["node"], false) : agent.node().id();
+  const Member* member = map.find(node);
+  if (member == nullptr) throw std::runtime_error("this node is not in a cluster");
+  const bool cancels = request.value("cancel", false);
+  const bool accepted = member->relief == (cancels ? Relief::None : Relief::Ordered);
+  const auto takes_shards = [&](const auto& other) {
+    return other.first != node && other.second.stays() && !other.second.is_relieved();
+  };
+  if (!cancels && std::ranges::count_if(map.members, takes_shards) < map.settings.copies) {
+    throw std::runtime_error(fmt::format("that would leave fewer than {} nodes for the copies of each shard",
+                                         map.settings.copies));
+  }
+  if (!accepted && request.value("asks", true)) agent.node().council().set_relieved(node, !cancels);
+  return {{"name", member->name}, {"accepted", accepted}, {"copies", copies_on(map, node)}};
+}
+
 NodeId forgettable(const ClusterMap& map, NodeId node) {
   if (!map.find(node)->suspected) throw std::runtime_error("that node is running: use `keyspan drain`");
   return node;
@@ -183,8 +203,10 @@ void administer(Agent& agent, const Json& request, const admin::Server::Reply& r
   const std::string command = request.at("command");
   council::Participant& council = agent.node().council();
   if (command == "activity") return reply(activity(agent));
+  if (command == "space-times") return reply(space_times(agent));
   if (agent.diagnosis().serve(request, 0, reply)) return;
   if (command == "drain") return drain(agent, request, reply);
+  if (command == "relieve") return reply(relieve(agent, request));
   if (command == "shutdown" && request.contains("saved"))
     return agent.shut_down_saved(request["saved"], reply);
   if (command == "shutdown") return agent.shutdown().order(reply);

@@ -3,15 +3,19 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include <ctime>
 #include <fstream>
 
 #include "abi/entry_protocol.h"
 #include "admin/client.h"
+#include "agent/exit_flusher.h"
 #include "agent/file_search.h"
 #include "agent/peer_messages.h"
 #include "agent/process_list.h"
-#include "agent/spread/spreader.h"
+#include "os/cores.h"
 #include "os/foreign.h"
+#include "os/memory_limit.h"
+#include "spread/agent/spreader.h"
 
 namespace keyspan::agent {
 namespace {
@@ -43,6 +47,8 @@ Agent::Agent(os::EventLoop& loop, const Config& config, const node::Options& opt
              std::vector<ListedName> names)
     : loop_(loop),
       run_dir_(config.run_dir),
+      is_local_cluster_(exists(run_dir_ / warden::kOwnShm)),
+      cores_(os::usable_cores()),
       spreading_(config.spread),
       transport_(loop, options.identity.address, transport::ClusterKey::read(config.key_file)),
       disk_(loop, config.data_dir),
@@ -55,6 +61,8 @@ Agent::Agent(os::EventLoop& loop, const Config& config, const node::Options& opt
   std::filesystem::remove(run_dir_ / admin::kDrainedFile);
   file_search_ = std::make_unique<FileSearch>(loop, node_, broadcast_, run_dir_);
   transport_.set_listener(node_);
+  node_.set_shard_thread(shard_worker_);
+  if (config.force_helpers) loop.helper_policy().force();
   pager_.bind(node_.cache(), std::bind_front(&RemoteWake::send, &remote_wake_),
               std::bind_front(&Agent::revive_everywhere, this));
   spdlog::info("{} listens on {}", options.identity.name, to_string(options.identity.address));
@@ -129,18 +137,25 @@ bool Agent::poll() {
   if (snapshots_) snapshots_->tick();
   if (space_watch_) space_watch_->tick();
   orphans_.poll(now);
+  loss_watch_.poll(now);
+  stray_pids_.poll(warden_.get());
   memory_watch_.poll(now);
   debris_.free_a_piece();
+  shard_worker_.poll();
   const bool worked = node_.poll();
   loop_.poll_until(std::max(node_.eager_until(), spreader_ ? spreader_->eager_until() : Time()));
+  loop_.linger_until(node_.steady_until());
+  loop_.naps().allow(node_.may_batch());
+  loop_.helper_policy().allow(node_.is_mostly_calls());
   return transport_.flush() || worked;
 }
 
 Time Agent::prepare_to_sleep() {
   if (incarnation_is_over_ || !debris_.empty()) return Time::min();
   return std::min({node_.next_deadline(), transport_.next_deadline(), broadcast_.next_deadline(),
-                   orphans_.next_deadline(), council_names_.next_deadline(), check_leaving_at_, leave_at_,
-                   join_by_, serve_at_, snapshots_ ? snapshots_->next_deadline() : kNever,
+                   orphans_.next_deadline(), loss_watch_.next_deadline(), stray_pids_.next_deadline(),
+                   council_names_.next_deadline(), check_leaving_at_, leave_at_, join_by_, serve_at_,
+                   snapshots_ ? snapshots_->next_deadline() : kNever,
                    space_watch_ ? space_watch_->next_deadline() : kNever});
 }
 
@@ -201,12 +216,15 @@ void Agent::serve(PidRange pids) {
       .ends_must_wait =
           [this] {
             if (ending_) let_programs_go();
-            return server_->holds_exits();
+            return server_->holds_exits() || spreader_->guests().has_calls_under_way();
           },
       .find_space =
           [this](pid_t runner, const std::string& name, auto done) {
             key_spaces_->enter(runner, name, spreader_->guests().space_of(runner), std::move(done));
           },
+      .runs_guest = [this](pid_t runner) { return spreader_ && spreader_->guests().is_runner(runner); },
+      .list_unstarted =
+          [this](const std::string& plan) { return spreader_ ? spreader_->list_unstarted(plan) : ""; },
       .await_limits = [this](std::function<void()> done) { space_watch_->when_known(std::move(done)); },
   };
   warden_ = std::make_unique<warden::Warden>(loop_, run_dir_, pids, settings, lease_end_, std::move(hooks));
@@ -220,26 +238,38 @@ void Agent::serve(PidRange pids) {
       programs::Namespaces{warden_->pid_namespace(), warden_->ipc_namespace(), warden_->node_proc(), space_of,
                            warden_->reaper_pid()});
   devices_ = std::make_unique<devices::Translator>(loop_, *node_.caller(), run_dir_);
+  exit_flusher_ = std::make_unique<ExitFlusher>(loop_, *server_);
   server_->set_freeze_probe([this] { return warden_->frozen(); });
   server_->set_device_finder(std::bind_front(&devices::Translator::translate, devices_.get()));
   server_->set_unlister(std::bind_front(&FileSearch::unlist, file_search_.get()));
+  server_->set_size_check([this](uint64_t bytes) {
+    // Neither what this machine would grant, nor what as many like it could hold, is refused.
+    const ClusterMap& map = node_.map();
+    const uint64_t copies = map.settings.copies;
+    return os::exceeds_memory(bytes / std::max(map.members.size(), copies) * copies);
+  });
   server_->set_file_finder(std::bind_front(&FileSearch::ask, file_search_.get()));
-  server_->set_signal_router([this](const programs::Signal& signal, std::function<void(int)> done) {
+  const auto route = [this](const programs::Signal& signal, std::function<void(int)> done) {
+    if (SpaceCensus::is_request(signal)) return space_census_.ask(signal, std::move(done));
     if (ProgramSearch::is_request(signal)) return diagnosis_.program_search().ask(signal, done);
     if (spreader_->serve(signal, done)) return;
+    if (stray_pids_.is_ambiguous(signal)) return done(ENOTUNIQ);
     remote_kill_.send(signal, std::move(done));
-  });
-  listings_ = std::make_unique<listings::Folder>(loop_, *node_.caller(), run_dir_, space_of);
+  };
+  server_->set_signal_router(route);
+  copies_ = std::make_unique<CopiesFolder>(loop_, proc_mirror_, route);
+  listings_ =
+      std::make_unique<listings::Folder>(loop_, *node_.caller(), run_dir_, space_of, copies_->device());
   pager_.begin(*server_, *node_.caller());
   adviser_ = std::make_unique<profile::Adviser>(loop_, *server_, pager_, node_.cache());
-  profiler_ = std::make_unique<profile::Profiler>(loop_, *server_, pager_, [this](sysv::KeySpaceId space) {
-    return warden_->space_tags().name_of(space);
-  });
-  const bool is_local_cluster = exists(run_dir_ / warden::kOwnShm);
-  const Spreading spreading = spreading_.value_or(is_local_cluster ? Spreading::On : Spreading::Off);
-  spreader_ = std::make_unique<Spreader>(
-      SpreadContext{loop_, node_, *server_, *warden_, run_dir_, is_local_cluster, spreading, node_.origin()},
-      broadcast_);
+  const auto space_name = [this](sysv::KeySpaceId space) { return warden_->space_tags().name_of(space); };
+  profiler_ = std::make_unique<profile::Profiler>(loop_, *server_, pager_, space_name);
+  server_->space_times().set_names(space_name);
+  const Spreading spreading = spreading_.value_or(is_local_cluster_ ? Spreading::On : Spreading::Off);
+  spreader_ =
+      std::make_unique<Spreader>(SpreadContext{loop_, node_, *server_, *warden_, run_dir_, is_local_cluster_,
+                                               spreading, node_.origin(), lease_end_},
+                                 broadcast_);
   process_lister_ = std::make_unique<ProcessLister>(loop_, *warden_, *spreader_);
   apply_bulletin();
 }
@@ -257,19 +287,26 @@ void Agent::stop_serving() {
   spreader_.reset();
   profiler_.reset();
   adviser_.reset();
+  exit_flusher_.reset();
   pager_.end();
   server_.reset();
   devices_.reset();
   listings_.reset();
+  copies_.reset();
   snapshots_.reset();
   key_spaces_.reset();
   warden_.reset();
 }
 
 void Agent::on_map_changed() {
+  const size_t agents = is_local_cluster_ ? std::max<size_t>(node_.map().members.size(), 1) : 1;
+  if (is_local_cluster_) loop_.naps().set_agents(agents);
+  if (is_local_cluster_) os::SpareCores::agents = static_cast<int>(agents);
+  loop_.helper_policy().set_cores(cores_ / agents);
   if (space_watch_) space_watch_->resume();
   drains_.on_map_changed();
   orphans_.on_map_changed();
+  loss_watch_.on_map_changed();
   broadcast_.on_map_changed();
   orphaned_guests_.on_map_changed();
   remote_kill_.on_map_changed();
@@ -323,6 +360,12 @@ void Agent::on_peer_message(NodeId from, const Bytes& peer_message) {
   }
 }
 
+council::Vitals Agent::vitals() const {
+  const transport::Transport::Counters network = transport_.counters();
+  return {.work = Duration(1s) / CLOCKS_PER_SEC * std::clock(),
+          .bytes = network.bytes_sent + network.bytes_received};
+}
+
 void Agent::let_programs_go() {
   if (warden_) warden_->let_exits_go();
   if (!server_) return;
@@ -335,6 +378,7 @@ void Agent::kill_programs(const std::string& why) {
   spreader_->on_programs_killed();
   warden_->kill_programs(why);
   if (listings_) listings_->let_readers_go();
+  if (copies_) copies_->let_readers_go();
 }
 
 void Agent::revive_everywhere(pages::SegmentId segment, std::function<void()> done) {

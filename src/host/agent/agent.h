@@ -6,20 +6,25 @@
 
 #include "agent/broadcast.h"
 #include "agent/config.h"
+#include "agent/copies_folder.h"
 #include "agent/council_names.h"
 #include "agent/diagnosis.h"
 #include "agent/drains.h"
 #include "agent/headway.h"
 #include "agent/key_spaces.h"
 #include "agent/last_copies.h"
+#include "agent/loss_watch.h"
 #include "agent/memory_watch.h"
 #include "agent/orphans.h"
 #include "agent/outside_keys.h"
 #include "agent/remote_kill.h"
 #include "agent/remote_wake.h"
+#include "agent/shard_worker.h"
 #include "agent/shutdown.h"
 #include "agent/snapshot_server.h"
+#include "agent/space_census.h"
 #include "agent/space_watch.h"
+#include "agent/stray_pids.h"
 #include "base/debris.h"
 #include "devices/translator.h"
 #include "disk/record_file.h"
@@ -35,6 +40,7 @@
 
 namespace keyspan::agent {
 
+class ExitFlusher;
 class FileSearch;
 class ProcessLister;
 
@@ -81,8 +87,10 @@ class Agent final : public os::Task, node::Host {
   const warden::Warden* warden() const { return warden_.get(); }
   FileSearch& file_search() { return *file_search_; }
   Broadcast& broadcast() { return broadcast_; }
+  StrayPids& stray_pids() { return stray_pids_; }
   Headway& headway() { return headway_; }
   Orphans& orphans() { return orphans_; }
+  const LossWatch& loss_watch() const { return loss_watch_; }
   pager::Pager& pager() { return pager_; }
   Drains& drains() { return drains_; }
   LastCopies& last_copies() { return last_copies_; }
@@ -106,6 +114,7 @@ class Agent final : public os::Task, node::Host {
   void on_refused(const std::string& reason) override;
   void on_removed(const std::string& reason, bool drained) override;
   void on_peer_message(NodeId from, const Bytes& peer_message) override;
+  council::Vitals vitals() const override;
 
   void try_to_serve();
   void serve(PidRange pids);
@@ -126,12 +135,15 @@ class Agent final : public os::Task, node::Host {
 
   os::EventLoop& loop_;
   const std::filesystem::path run_dir_;
+  const bool is_local_cluster_;
+  const size_t cores_;
   const std::optional<Spreading> spreading_;
   transport::Transport transport_;
   disk::RecordFile disk_;
   pager::Pager pager_;
   Debris debris_;
   node::Node node_;
+  ShardWorker shard_worker_{loop_};
   ProcMirror proc_mirror_{loop_, run_dir_};
   OrphanedGuests orphaned_guests_{node_, spreader_};
   RemoteKill remote_kill_{node_, proc_mirror_, orphaned_guests_, server_, warden_, spreader_};
@@ -140,11 +152,14 @@ class Agent final : public os::Task, node::Host {
   Diagnosis diagnosis_{*this};
   Broadcast broadcast_;
   std::unique_ptr<FileSearch> file_search_;
+  StrayPids stray_pids_{broadcast_, loop_.clock(), run_dir_};
+  SpaceCensus space_census_{*this, proc_mirror_};
   Headway headway_{node_, loop_.clock(), broadcast_};
   Drains drains_{*this, loop_.clock()};
   LastCopies last_copies_{node_, loop_.clock(), broadcast_};
   Shutdown shutdown_{node_, loop_.clock(), broadcast_, [this] { stop(); }};
   Orphans orphans_{node_, broadcast_};
+  LossWatch loss_watch_{node_, loop_.clock(), orphans_};
   MemoryWatch memory_watch_;
   CouncilNames council_names_;
 
@@ -152,8 +167,10 @@ class Agent final : public os::Task, node::Host {
   std::unique_ptr<KeySpaces> key_spaces_;
   std::unique_ptr<SnapshotServer> snapshots_;
   std::unique_ptr<devices::Translator> devices_;
+  std::unique_ptr<CopiesFolder> copies_;
   std::unique_ptr<listings::Folder> listings_;
   std::unique_ptr<programs::Server> server_;
+  std::unique_ptr<ExitFlusher> exit_flusher_;
   std::unique_ptr<profile::Profiler> profiler_;
   std::unique_ptr<profile::Adviser> adviser_;
   std::unique_ptr<Spreader> spreader_;

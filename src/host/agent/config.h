@@ -4,9 +4,9 @@
 #include <string>
 #include <vector>
 
-#include "agent/spread/setting.h"
 #include "council/membership/pid_ranges.h"
 #include "node/node.h"
+#include "spread/agent/setting.h"
 
 namespace keyspan::agent {
 
@@ -25,8 +25,13 @@ struct Config {
   std::string name;    // empty: the host name
   std::string domain;
   bool first_start = false;
-  std::string metrics;              // "off", or an address; empty: loopback, on the port after the node's own
-  int64_t memory = 0;               // 0: what the machine and the cgroup allow
+  bool relieve_slow_nodes = true;
+  std::string metrics;            // "off", or an address; empty: loopback, on the port after the node's own
+  int64_t memory = 0;             // 0: what the machine and the cgroup allow
+  int64_t worker_threads = 1024;  // of each kind, at most
+  // Gains nothing: it makes tests reach the threads that only a full loop uses. See
+  // journal/decisions/shard-loops.md.
+  bool force_helpers = false;
   std::optional<Spreading> spread;  // none: off, except in a local cluster
   // No copies stands for two, or one if this node alone is the council.
   Settings settings{.copies = 0, .pids_per_node = council::kGradedPids};

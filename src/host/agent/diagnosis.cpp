@@ -146,7 +146,7 @@ void Diagnosis::answer(const Json& question, const Reply& reply) {
   const uint32_t user = question.at("user");
   if (command == "roll-call") return reply(user == 0 ? activity(agent_) : activity(agent_, user));
   if (command == "headway")
-    return reply({{"id", agent_.node().id()}, {"pieces_copied", agent_.node().pieces_copied()}});
+    return reply({{"id", agent_.node().id()}, {"pieces_copied", agent_.node().shards().pieces_copied()}});
   if (command == "last-steps") return reply(agent_.drains().last_steps());
   if (command == "room") return reply(describe_room(agent_.node(), question.at("leaver")));
   if (command == "who-stays") return reply(agent_.last_copies().answer(question));
@@ -155,6 +155,10 @@ void Diagnosis::answer(const Json& question, const Reply& reply) {
     return reply({{"id", agent_.node().id()}});
   }
   if (command == "file") return agent_.file_search().answer(question, reply);
+  if (command == "stray-pids") {
+    agent_.stray_pids().hear(question);
+    return reply(Json::object());
+  }
   if (command == "orphans") return reply(agent_.orphans().attached_here());
   if (agent_.server() == nullptr) return reply(Json::object());
   if (command == admin::kWritePartCommand) return agent_.snapshots()->write_part(question, reply);
@@ -168,6 +172,13 @@ void Diagnosis::answer(const Json& question, const Reply& reply) {
     return agent_.pager().revive(question.at("segment"), [reply] { reply(Json::object()); });
   if (command == "callers") return reply(callers(*agent_.server(), user));
   if (command == "processes") return agent_.process_lister()->list(user, reply);
+  if (command == "pids") {
+    // A missing pid is news of a death, so its undo goes first.
+    return agent_.process_lister()->list_pids(question.at("space"),
+                                              [server = agent_.server(), reply](const Json& pids) {
+                                                server->when_settled([reply, pids] { reply(pids); });
+                                              });
+  }
   if (command == "load") return reply(agent_.spreader()->load(question.at("asker")));
   if (command == "programs") return reply(program_search_.answer(question));
   const auto send = [reply](const profile::Window& window) { reply({{"processes", window}}); };

@@ -29,12 +29,12 @@ int64_t quotas_without_room(const Rooms& rooms, const Json& answers) {
 
 Json describe_room(node::Node& node, NodeId leaver) {
   const Member* self = node.map().find(node.id());
-  const replication::Budget& budget = node.admission().budget();
+  const replication::Budget& budget = node.budget();
   if (node.id() != leaver && (self == nullptr || !self->draining))
     return {{"id", node.id()}, {"room", budget.spare_room()}, {"kept", budget.kept_for_quotas()}};
   Copies copies;
   for (size_t shard = 0; shard < node.map().shards.size(); ++shard) {
-    if (const int64_t bytes = node.bytes_of(shard); bytes > 0) copies.emplace_back(bytes, shard);
+    if (const int64_t bytes = node.shards().bytes_of(shard); bytes > 0) copies.emplace_back(bytes, shard);
   }
   return {{"copies", copies}, {"kept", budget.kept_for_quotas()}};
 }

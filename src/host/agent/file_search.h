@@ -16,7 +16,8 @@ class FileSearch {
   FileSearch(os::EventLoop& loop, node::Node& node, Broadcast& broadcast,
              const std::filesystem::path& run_dir);
 
-  // Asks the node that has `pid`, and waits while that is silent. `done` gets 0, ENOENT or EACCES.
+  // Asks the node that has `pid`, or for 0 all others, and waits while one is silent. `done` gets 0 or
+  // ENOENT.
   void ask(const sysv::Credentials& who, int32_t pid, const std::string& real_path,
            const std::function<void(int error)>& done);
 

@@ -9,7 +9,7 @@
 namespace keyspan::agent {
 namespace {
 
-constexpr Duration kAskInterval = 2s;
+constexpr Duration kCopyAskInterval = 2s;
 constexpr Duration kRollCallInterval = 1s;
 constexpr int kFewestRollCalls = 5;  // before silence counts as absence
 
@@ -69,7 +69,7 @@ Broadcast::Json LastCopies::answer(const Broadcast::Json& question) {
 }
 
 void LastCopies::on_answers(const Broadcast::Json& answers) {
-  ask_at_ = clock_.now() + kAskInterval;
+  ask_at_ = clock_.now() + kCopyAskInterval;
   Nodes& staying = staying_.emplace();
   for (const Broadcast::Json& answer : answers)
     (answer.value("stays", false) ? staying : stopping_).insert(answer.value("id", kNoNode));

@@ -20,7 +20,8 @@
 #include "agent/metrics.h"
 #include "agent/watchdog.h"
 #include "os/scheduling.h"
-#include "transport/fast_gcm.h"
+#include "os/workers.h"
+#include "transport/gcm_key.h"
 
 namespace keyspan::agent {
 namespace {
@@ -106,6 +107,7 @@ int serve(const Config& config, bool is_installed) {
 
   os::EventLoop loop;
   std::optional<Watchdog> watchdog;  // outlives the agent, whose end may hang too
+  os::Workers::limit(config.worker_threads);
   Agent agent(loop, config, options, std::move(names));
   const admin::Server admin(loop, config.run_dir / admin::kAdminSocket, admin::Server::Access::Root,
                             [&](const admin::Server::Json& request, int, const admin::Server::Reply& reply) {
@@ -134,7 +136,9 @@ int parse_and_serve(int argc, char** argv) {
   Config config;
   CLI::App app("Keyspan's agent: makes this machine a node of a cluster.", "keyspand");
   app.set_version_flag("--version", KEYSPAN_VERSION);
-  // Options take effect in this order, so the others override the file.
+  // Options take effect in this order. So the file overrides the first, which is `keyspan up`'s and hidden,
+  // and the others override the file.
+  app.add_option("--default-copies", config.settings.copies)->check(CLI::Range(2, 3))->group("");
   app.add_option_function<std::string>(
       "--config", [&](const std::string& file) { read_config_file(file, config); }, "TOML file of settings");
   app.add_option("--council", config.council, "HOST[:PORT] of 3 or 5 nodes, the same everywhere")

@@ -66,7 +66,7 @@ void MemoryWatch::poll(Time now) {
   // Only a cgroup charges the agent for its programs' page tables, so they first take what that allows beyond
   // the budget.
   const int64_t beyond = std::max<int64_t>(cgroup_limit_ - reading_.limit, 0);
-  const int64_t tables = pager_.limit_page_tables(beyond + node_.admission().budget().most_page_tables());
+  const int64_t tables = pager_.limit_page_tables(beyond + node_.budget().most_page_tables());
   reading_.page_tables = std::max<int64_t>(tables - beyond, 0);
   node_.on_memory_reading(reading_);
   if (now >= review_at_) review(now);
@@ -75,13 +75,13 @@ void MemoryWatch::poll(Time now) {
 // What is slow happens on the worker: an operator may change a limit, and freed memory may have to be given
 // back before the heap's size means anything.
 void MemoryWatch::review(Time now) {
-  const replication::Budget& budget = node_.admission().budget();
+  const replication::Budget& budget = node_.budget();
   const bool rationing = budget.rationing().any();
   if (!std::exchange(rationing_, rationing) && rationing) {
     spdlog::warn("memory is short: objects take {} MB here, and their largest users may add no more",
                  budget.used() >> 20);
   }
-  const bool refusing = node_.admission().copies_refused() > 0;
+  const bool refusing = node_.shards().copies_refused() > 0;
   if (!std::exchange(refusing_copies_, refusing) && refusing)
     spdlog::error("no memory for more shard copies: add a node, or remove objects");
 

@@ -16,8 +16,8 @@ using prometheus::ClientMetric;
 using prometheus::MetricFamily;
 using prometheus::MetricType;
 
-ClientMetric call_times(const std::string& call, const admin::Json& times) {
-  ClientMetric metric{.label = {{"call", call}}};
+ClientMetric histogram(const admin::Json& times, std::vector<ClientMetric::Label> labels = {}) {
+  ClientMetric metric{.label = std::move(labels)};
   metric.histogram.sample_count = times.at("count");
   metric.histogram.sample_sum = times.at("seconds");
   uint64_t total = 0;
@@ -46,6 +46,17 @@ std::vector<MetricFamily> quota_metrics(const std::filesystem::path& run_dir) tr
   return {};
 }
 
+MetricFamily space_waits(const std::filesystem::path& run_dir) {
+  MetricFamily family{"keyspan_space_wait_seconds_total", "Time that a key space's threads have waited",
+                      MetricType::Counter};
+  const admin::Json answer = admin::ask_agent(run_dir, {{"command", "space-times"}});
+  for (const auto& [space, causes] : answer.at("spaces").items()) {
+    for (const auto& [cause, seconds] : causes.items())
+      family.metric.push_back({.label = {{"space", space}, {"cause", cause}}, .counter = {seconds}});
+  }
+  return family;
+}
+
 class Source final : public prometheus::Collectable {
  public:
   explicit Source(std::filesystem::path run_dir) : run_dir_(std::move(run_dir)) {}
@@ -57,7 +68,12 @@ class Source final : public prometheus::Collectable {
                                         "Time from a call's arrival to its result, sleep included",
                                         MetricType::Histogram}};
     for (const auto& [call, times] : activity.at("calls").items())
-      families[0].metric.push_back(call_times(call, times));
+      families[0].metric.push_back(histogram(times, {{"call", call}}));
+    families.push_back({"keyspan_fault_seconds",
+                        "Time from a page fault's arrival to its end",
+                        MetricType::Histogram,
+                        {histogram(activity.at("faults"))}});
+    families.push_back(space_waits(run_dir_));
     for (const auto& [name, value] : activity.at("counters").items()) {
       families.push_back(
           {fmt::format("keyspan_{}_total", name), "", MetricType::Counter, {{.counter = {value}}}});

@@ -105,19 +105,6 @@ std::vector<int32_t> find_children(int proc, int32_t parent) {
   return children;
 }
 
-void make_folder(const fs::path& path, uid_t user, gid_t group, mode_t mode) {
-  fs::create_directory(path);
-  os::must(chown(path.c_str(), user, group), kFailure);
-  os::must(chmod(path.c_str(), mode), kFailure);
-}
-
-// A listing would change its time of access, which a program that holds it still needs.
-void remove_folder(const fs::path& folder) {
-  for (const char* name : kMirroredFiles) fs::remove(folder / name);
-  fs::remove_all(folder / warden::kOwnersFolder);
-  fs::remove(folder);
-}
-
 os::Fd write_draft(const fs::path& draft, std::string_view text) {
   fs::remove(draft);
   os::Fd file(os::must(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0), kFailure));
@@ -125,34 +112,6 @@ os::Fd write_draft(const fs::path& draft, std::string_view text) {
     throw std::system_error(ENOSPC, std::generic_category());
   os::must(fchmod(file.get(), 0444), kFailure);
   return file;
-}
-
-// Programs may be reading the last snapshot, so each entry is replaced whole, by way of `draft`.
-void write_snapshot(const fs::path& folder, const fs::path& draft, const ProcessSnapshot& snapshot) {
-  if (struct stat last{}; stat(folder.c_str(), &last) == 0 && last.st_atim.tv_sec != snapshot.birth)
-    remove_folder(folder);
-  const timespec times[] = {{.tv_sec = snapshot.birth}, {.tv_nsec = UTIME_OMIT}};
-  make_folder(folder, snapshot.uid, snapshot.gid, 0555);
-  os::must(utimensat(AT_FDCWD, folder.c_str(), times, 0), kFailure);
-  make_folder(folder / warden::kOwnersFolder, snapshot.links_uid, 0, 0500);
-  for (size_t i = 0; i < std::size(kMirroredFiles); ++i) {
-    const std::string text = kMirroredFiles[i] == std::string_view("stat")
-                                 ? with_own_birth(snapshot.files[i], snapshot.booted)
-                                 : snapshot.files[i];
-    const os::Fd file = write_draft(draft, text);
-    os::must(fchown(file.get(), snapshot.links_uid, snapshot.gid), kFailure);
-    os::must(futimens(file.get(), times), kFailure);
-    fs::rename(draft, folder / kMirroredFiles[i]);
-  }
-  for (size_t i = 0; i < std::size(kMirroredLinks); ++i) {
-    const fs::path link = folder / warden::kOwnersFolder / kMirroredLinks[i];
-    if (snapshot.links[i].empty()) {
-      fs::remove(link);
-    } else {
-      fs::create_symlink(snapshot.links[i], draft);
-      fs::rename(draft, link);
-    }
-  }
 }
 
 // Calls `done` on the loop, with 0 or the errno that `work` has thrown.
@@ -192,17 +151,21 @@ void ProcMirror::take(int node_proc, int32_t pid, std::function<void(int, Proces
       finish);
 }
 
-void ProcMirror::show(int32_t pid, ProcessSnapshot snapshot, std::function<void(int)> done) {
+void ProcMirror::show(int32_t pid, ProcessSnapshot snapshot, const std::function<void(int)>& done) {
   if (snapshot.files.size() != std::size(kMirroredFiles) ||
       snapshot.links.size() != std::size(kMirroredLinks))
     return done(EIO);
-  auto work = [this, pid, snapshot = std::move(snapshot)] {
-    make_room_for(pid);
-    write_snapshot(folder_ / std::to_string(pid), folder_.parent_path() / "draft", snapshot);
-  };
-  // ENOENT would say that the process is dead.
-  attempt(writer_, std::move(work),
-          [done = std::move(done)](int error) { done(error == ENOENT ? EIO : error); });
+  static_assert(kMirroredFiles[0] == std::string_view("stat"));
+  snapshot.files[0] = with_own_birth(snapshot.files[0], snapshot.booted);
+  snapshots_[pid] = std::move(snapshot);
+  std::erase(shown_, pid);
+  for (shown_.push_back(pid); shown_.size() > kMaxShown; shown_.pop_front()) snapshots_.erase(shown_.front());
+  done(0);
+}
+
+const ProcessSnapshot* ProcMirror::find(int32_t pid) const {
+  const auto found = snapshots_.find(pid);
+  return found != snapshots_.end() ? &found->second : nullptr;
 }
 
 void ProcMirror::take_children(int node_proc, int32_t pid,
@@ -215,22 +178,22 @@ void ProcMirror::take_children(int node_proc, int32_t pid,
       [children, done = std::move(done)](int error) { done(error, std::move(*children)); });
 }
 
-void ProcMirror::show_children(int32_t pid, std::vector<int32_t> children, std::function<void(int)> done) {
-  auto work = [this, pid, children = std::move(children)] {
+void ProcMirror::show_pids(int32_t pid, const char* ending, std::vector<int32_t> pids,
+                           std::function<void(int)> done) {
+  auto work = [this, pid, ending, pids = std::move(pids)] {
     make_room_for(pid);
     const fs::path draft = folder_.parent_path() / "draft";
-    write_draft(draft, {reinterpret_cast<const char*>(children.data()), children.size() * sizeof(int32_t)});
-    fs::rename(draft, folder_ / (std::to_string(pid) + warden::kChildrenEnding));
+    write_draft(draft, {reinterpret_cast<const char*>(pids.data()), pids.size() * sizeof(int32_t)});
+    fs::rename(draft, folder_ / (std::to_string(pid) + ending));
   };
   attempt(writer_, std::move(work), std::move(done));
 }
 
 void ProcMirror::make_room_for(int32_t pid) {
-  std::erase(shown_, pid);
-  shown_.push_back(pid);
-  for (; shown_.size() > kMaxFolders; shown_.pop_front()) {
-    remove_folder(folder_ / std::to_string(shown_.front()));
-    fs::remove(folder_ / (std::to_string(shown_.front()) + warden::kChildrenEnding));
+  std::erase(parents_, pid);
+  for (parents_.push_back(pid); parents_.size() > kMaxShown; parents_.pop_front()) {
+    for (const char* ending : {warden::kChildrenEnding, warden::kKeySpaceEnding})
+      fs::remove(folder_ / (std::to_string(parents_.front()) + ending));
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -23,11 +24,11 @@ struct ProcessSnapshot {
   KS_FIELDS(uid, gid, links_uid, birth, booted, files, links)
 };
 
-// Takes snapshots of this node's processes, and shows those of other nodes as folders, to which the shim
-// turns when the kernel has no /proc/PID. Both can block, so neither is done on the loop.
+// Takes snapshots of this node's processes, and keeps those of other nodes for CopiesFolder. What can block
+// is not done on the loop.
 class ProcMirror {
  public:
-  static constexpr size_t kMaxFolders = 512;  // the least recently wanted goes
+  static constexpr size_t kMaxShown = 512;  // the least recently wanted goes
 
   ProcMirror(os::EventLoop& loop, const std::filesystem::path& run_dir);
 
@@ -35,17 +36,24 @@ class ProcMirror {
   void take(int node_proc, int32_t pid, std::function<void(int error, ProcessSnapshot)> done);
 
   // `done` gets 0 or an errno.
-  void show(int32_t pid, ProcessSnapshot snapshot, std::function<void(int error)> done);
+  void show(int32_t pid, ProcessSnapshot snapshot, const std::function<void(int error)>& done);
 
-  // The same two for its children. That reads every process of the node, as `pgrep` there would.
+  // The last that was shown, or null. Valid until the next show().
+  const ProcessSnapshot* find(int32_t pid) const;
+
+  // take() and show() for a list of pids, which goes to a file. Finding children reads every process of the
+  // node, as `pgrep` there would.
   void take_children(int node_proc, int32_t pid, std::function<void(int error, std::vector<int32_t>)> done);
-  void show_children(int32_t pid, std::vector<int32_t> children, std::function<void(int error)> done);
+  void show_pids(int32_t pid, const char* ending, std::vector<int32_t> pids,
+                 std::function<void(int error)> done);
 
  private:
   void make_room_for(int32_t pid);
 
   const std::filesystem::path folder_;
-  std::deque<int32_t> shown_;  // the writer's alone
+  std::map<int32_t, ProcessSnapshot> snapshots_;
+  std::deque<int32_t> shown_;    // their pids, oldest first
+  std::deque<int32_t> parents_;  // likewise for the lists of children; the writer's alone
   os::Workers readers_;
   os::Workers writer_;
 };

@@ -28,6 +28,7 @@ bool ProcessLister::poll() {
 }
 
 void ProcessLister::answer(const Request& request) const {
+  if (request.space) return request.reply({{"pids", walk_->by_space[*request.space]}});
   Broadcast::Json shown = Broadcast::Json::array();
   for (const Broadcast::Json& process : walk_->found) {
     if (request.user == 0 || process.at("uid") == request.user) shown.push_back(process);
@@ -40,7 +41,7 @@ void ProcessLister::add(pid_t pid, const std::map<int32_t, int32_t>& guests_pare
   const auto tick = static_cast<double>(sysconf(_SC_CLK_TCK));
   const os::Fd folder(openat(warden_.node_proc(), std::to_string(pid).c_str(), O_PATH | O_CLOEXEC));
   struct stat owner{};
-  if (pid == 1 || spreader_.is_stand_in(pid) || fstat(folder.get(), &owner) != 0) return;
+  if (pid == 1 || fstat(folder.get(), &owner) != 0) return;
   std::string text(1024, '\0');
   const os::Fd file(openat(folder.get(), "stat", O_RDONLY | O_CLOEXEC));
   text.resize(std::max<ssize_t>(read(file.get(), text.data(), text.size()), 0));
@@ -52,6 +53,8 @@ void ProcessLister::add(pid_t pid, const std::map<int32_t, int32_t>& guests_pare
   const absl::StatusOr<warden::KeySpace> space = warden_.space_tags().space_of(warden_.node_proc(), pid);
   // The state is only the first thread's, which may end before the others.
   if (absl::IsNotFound(space.status()) || (stat.state() == 'Z' && stat.number(Stat::Threads) < 2)) return;
+  if (space.ok()) walk_->by_space[space->id].push_back(pid);
+  if (spreader_.is_stand_in(pid)) return;
   walk_->found.push_back(
       {{"pid", pid},
        {"parent", parent},

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "agent/spread/spreader.h"
+#include "spread/agent/spreader.h"
 
 namespace keyspan::agent {
 
@@ -16,10 +16,16 @@ class ProcessLister final : os::Task {
 
   void list(uint32_t user, Broadcast::Reply reply) { requests_.push_back({user, std::move(reply)}); }
 
+  // Only the pids of one key space, whoever's they are.
+  void list_pids(sysv::KeySpaceId space, Broadcast::Reply reply) {
+    requests_.push_back({0, std::move(reply), space});
+  }
+
  private:
   struct Request {
     uint32_t user = 0;
     Broadcast::Reply reply;
+    std::optional<sysv::KeySpaceId> space;
   };
 
   // One walk serves all who asked before it began, so no backlog can grow.
@@ -28,6 +34,7 @@ class ProcessLister final : os::Task {
     std::vector<pid_t> pids;
     size_t next = 0;
     Broadcast::Json found = Broadcast::Json::array();
+    std::map<sysv::KeySpaceId, std::vector<pid_t>> by_space;  // with the stand-ins
   };
 
   bool poll() override;

@@ -10,7 +10,7 @@ namespace {
 
 using Json = Broadcast::Json;
 
-constexpr Duration kPatience = 1s;
+constexpr Duration kSearchPatience = 1s;
 
 // A search serves only a warning, so those beyond this budget find nothing. However many nodes ask, each then
 // answers at most 50 a second.
@@ -33,7 +33,7 @@ void ProgramSearch::ask(const programs::Signal& request, const std::function<voi
                       {"asker", agent_.node().id()},
                       {"space", space->id},
                       {"name", request.value}};
-  agent_.broadcast().ask(question, kPatience, [done](const Json& answers) {
+  agent_.broadcast().ask(question, kSearchPatience, [done](const Json& answers) {
     const auto has_one = [](const Json& answer) { return answer.contains("found"); };
     done(std::ranges::any_of(answers, has_one) ? 0 : ESRCH);
   });

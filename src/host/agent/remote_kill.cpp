@@ -3,13 +3,13 @@
 #include "abi/entry_protocol.h"
 #include "abi/state_file.h"
 #include "agent/peer_messages.h"
-#include "agent/spread/spreader.h"
 #include "base/codec.h"
+#include "spread/agent/spreader.h"
 
 namespace keyspan::agent {
 namespace {
 
-struct Question {
+struct KillQuestion {
   uint64_t number = 0;
   Incarnation incarnation = kNoIncarnation;  // a later one may give the pid to another process
   Incarnation sender = kNoIncarnation;       // that of the node that asks
@@ -18,7 +18,7 @@ struct Question {
   KS_FIELDS(number, incarnation, sender, signal)
 };
 
-struct Answer {
+struct KillAnswer {
   uint64_t number = 0;
   int32_t error = 0;
   std::optional<ProcessSnapshot> process;
@@ -29,7 +29,7 @@ struct Answer {
   KS_FIELDS(number, error, process, is_unserved, children, host)
 };
 
-using PeerMessage = std::variant<Question, Answer>;
+using KillMessage = std::variant<KillQuestion, KillAnswer>;
 
 bool asks_for_children(const programs::Signal& signal) {
   return signal.mirror && signal.value == warden::kOnlyChildren;
@@ -59,8 +59,9 @@ void RemoteKill::say_gone(int32_t target, std::function<void(int)> done) {
 void RemoteKill::ask(const Origin& node, const programs::Signal& signal,
                      const std::function<void(int)>& done) {
   unanswered_[++last_number_] = {node, signal.target, done};
-  send_peer_message(node_, node.node, Subject::Kill,
-                    encode(PeerMessage(Question{last_number_, node.incarnation, own_incarnation(), signal})));
+  send_peer_message(
+      node_, node.node, Subject::Kill,
+      encode(KillMessage(KillQuestion{last_number_, node.incarnation, own_incarnation(), signal})));
 }
 
 // ESRCH says that the asker's own listing lacks none.
@@ -81,34 +82,35 @@ bool RemoteKill::ask_owner(const programs::Signal& signal, const std::function<v
 }
 
 void RemoteKill::on_peer_message(NodeId from, const Bytes& peer_message) {
-  const std::optional<PeerMessage> decoded = decode<PeerMessage>(peer_message);
+  const std::optional<KillMessage> decoded = decode<KillMessage>(peer_message);
   if (!decoded) return;
-  if (const auto* answer = std::get_if<Answer>(&*decoded)) {
+  if (const auto* answer = std::get_if<KillAnswer>(&*decoded)) {
     auto entry = unanswered_.extract(answer->number);
     if (!entry) return;
     auto& [target, pid, done] = entry.mapped();
     if (answer->is_unserved)
       return node_.council().when_map_is_current(std::bind_front(&RemoteKill::say_gone, this, pid, done));
     if (answer->host) return ask_for_children(*answer->host, pid, done);
-    if (answer->children) return mirror_.show_children(pid, *answer->children, std::move(done));
-    return answer->process ? mirror_.show(pid, *answer->process, std::move(done)) : done(answer->error);
+    if (answer->children)
+      return mirror_.show_pids(pid, warden::kChildrenEnding, *answer->children, std::move(done));
+    return answer->process ? mirror_.show(pid, *answer->process, done) : done(answer->error);
   }
-  const auto& question = std::get<Question>(*decoded);
+  const auto& question = std::get<KillQuestion>(*decoded);
   auto reply = [this, from, number = question.number](int error,
                                                       std::optional<ProcessSnapshot> process = {}) {
     send_peer_message(node_, from, Subject::Kill,
-                      encode(PeerMessage(Answer{number, error, std::move(process)})));
+                      encode(KillMessage(KillAnswer{number, error, std::move(process)})));
   };
   if (!serves(question.incarnation)) {
     return send_peer_message(node_, from, Subject::Kill,
-                             encode(PeerMessage(Answer{.number = question.number, .is_unserved = true})));
+                             encode(KillMessage(KillAnswer{.number = question.number, .is_unserved = true})));
   }
   if (question.signal.finds_node) return reply(0);
   if (!question.signal.mirror)
     return deliver({question.sender, from}, question.incarnation, question.signal, reply);
   if (asks_for_children(question.signal)) {
-    const auto tell = [this, from](const Answer& answer) {
-      send_peer_message(node_, from, Subject::Kill, encode(PeerMessage(answer)));
+    const auto tell = [this, from](const KillAnswer& answer) {
+      send_peer_message(node_, from, Subject::Kill, encode(KillMessage(answer)));
     };
     if (const std::optional<Origin> host = spreader_->host_of(question.signal.target))
       return tell({.number = question.number, .host = host});
@@ -141,10 +143,11 @@ bool RemoteKill::serves(Incarnation incarnation) const { return server_ && own_i
 void RemoteKill::deliver(const Origin& sender, Incarnation receiver, const programs::Signal& signal,
                          const std::function<void(int)>& done) {
   if (sender.incarnation == kNoIncarnation) return done(ESRCH);
-  if (node_.map().standing(sender) == Standing::Trusted) return spreader_->deliver(signal, done);
+  const programs::SignalRouter route = std::bind_front(&RemoteKill::send, this);
+  if (node_.map().standing(sender) == Standing::Trusted) return spreader_->deliver(signal, route, done);
   node_.council().when_map_is_current([=, this] {
     if (!serves(receiver) || node_.map().standing(sender) == Standing::Expelled) return done(ESRCH);
-    spreader_->deliver(signal, done);
+    spreader_->deliver(signal, route, done);
   });
 }
 

@@ -3,9 +3,9 @@
 #include <absl/container/btree_map.h>
 
 #include "agent/proc_mirror.h"
-#include "agent/spread/orphaned_guests.h"
 #include "node/node.h"
 #include "programs/server.h"
+#include "spread/agent/orphaned_guests.h"
 #include "warden/warden.h"
 
 namespace keyspan::agent {

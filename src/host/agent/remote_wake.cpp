@@ -9,46 +9,46 @@ namespace keyspan::agent {
 namespace {
 
 // With a count of 0, it only asks whether there is a sleeper.
-struct Question {
+struct WakeQuestion {
   uint64_t number = 0;
   pager::Wake wake;
 
   KS_FIELDS(number, wake)
 };
 
-struct Answer {
+struct WakeAnswer {
   uint64_t number = 0;
   int64_t count = 0;
 
   KS_FIELDS(number, count)
 };
 
-using PeerMessage = std::variant<Question, Answer>;
+using WakeMessage = std::variant<WakeQuestion, WakeAnswer>;
 
 }  // namespace
 
 void RemoteWake::send(const pager::Wake& wake, const std::vector<Origin>& nodes,
                       std::function<void(int64_t)> done) {
   if (searchs_.size() >= kMaxSearchs) return done(-EAGAIN);
-  Question question{++last_number_, wake};
+  WakeQuestion question{++last_number_, wake};
   question.wake.count = 0;
   Search& search = searchs_[question.number] = {wake, std::move(done)};
   for (const Origin& other : nodes) {
     if (other.node == node_.id() || node_.map().standing(other) == Standing::Expelled) continue;
     search.unanswered[other.node] = other;
-    send_peer_message(node_, other.node, Subject::Wake, encode(PeerMessage(question)));
+    send_peer_message(node_, other.node, Subject::Wake, encode(WakeMessage(question)));
   }
   advance(question.number);
 }
 
 void RemoteWake::on_peer_message(NodeId from, const Bytes& peer_message) {
-  const std::optional<PeerMessage> decoded = decode<PeerMessage>(peer_message);
+  const std::optional<WakeMessage> decoded = decode<WakeMessage>(peer_message);
   if (!decoded) return;
-  if (const auto* answer = std::get_if<Answer>(&*decoded))
+  if (const auto* answer = std::get_if<WakeAnswer>(&*decoded))
     return on_answer(answer->number, from, answer->count);
-  const auto& question = std::get<Question>(*decoded);
+  const auto& question = std::get<WakeQuestion>(*decoded);
   pager_.wake(question.wake, [this, from, number = question.number](int64_t count) {
-    send_peer_message(node_, from, Subject::Wake, encode(PeerMessage(Answer{number, count})));
+    send_peer_message(node_, from, Subject::Wake, encode(WakeMessage(WakeAnswer{number, count})));
   });
 }
 
@@ -79,7 +79,7 @@ void RemoteWake::advance(uint64_t number) {
     search.waking = search.with_sleepers.front();
     search.with_sleepers.erase(search.with_sleepers.begin());
     send_peer_message(node_, search.waking->node, Subject::Wake,
-                      encode(PeerMessage(Question{number, search.wake})));
+                      encode(WakeMessage(WakeQuestion{number, search.wake})));
     return advance(number);
   }
   if (search.wake.count > 0 && !std::ranges::all_of(search.unanswered | std::views::values, is_suspected))

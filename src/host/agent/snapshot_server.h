@@ -69,7 +69,7 @@ class SnapshotServer {
     os::EventLoop::Watch watch;
   };
 
-  bool must_evict() const { return !is_evicting_ && node_.admission().budget().must_evict_snapshots(); }
+  bool must_evict() const { return !is_evicting_ && node_.budget().must_evict_snapshots(); }
 
   void accept_one();
   void drop_halted_clients();

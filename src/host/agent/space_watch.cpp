@@ -59,8 +59,7 @@ void SpaceWatch::on_result(sysv::CallId /*call*/, sysv::Result result) {
   node_.caller()->private_homes().set_spaces_with_quotas(std::move(with_quotas));
   on_change_();
   wanted_ = bulletin->wanted;
-  if (room() < wanted_ &&
-      wanted_ <= node_.admission().budget().largest_quota_among(bulletin->living, applicant_)) {
+  if (room() < wanted_ && wanted_ <= node_.budget().largest_quota_among(bulletin->living, applicant_)) {
     look_at_ = clock_.now();
     wait_until_ = look_at_ + kFreeingPatience;
   }

@@ -35,7 +35,7 @@ class SpaceWatch final : sysv::Waiter {
   void on_result(sysv::CallId call, sysv::Result result) override;
   bool can_claim(sysv::CallId /*call*/) override { return false; }
 
-  uint64_t room() const { return node_.admission().budget().largest_quota(applicant_); }
+  uint64_t room() const { return node_.budget().largest_quota(applicant_); }
 
   const Clock& clock_;
   node::Node& node_;

@@ -13,24 +13,16 @@ target_link_libraries(keyspan-enter PRIVATE ks_tracer ks_warden)
 target_compile_options(keyspan-enter PRIVATE -fstack-protector-strong)
 target_link_options(keyspan-enter PRIVATE LINKER:-z,relro,-z,now)
 
-file(GLOB sources CONFIGURE_DEPENDS spread/*.cpp)
-add_executable(keyspan-spread ${sources} enter/admission.cpp enter/filter.cpp enter/helper.cpp enter/mounts.cpp enter/variables.cpp)
-# It starts twice for each worker, and Abseil alone is 24 shared libraries. So its archives go before those.
-file(GLOB abseil /usr/lib/${CMAKE_LIBRARY_ARCHITECTURE}/libabsl_*.a)
-set(own tracer fuse spread warden os base)
-list(TRANSFORM own REPLACE ".+" "$<TARGET_FILE:ks_\\0>")
-target_link_libraries(keyspan-spread PRIVATE -Wl,--as-needed,--start-group ${own} ${abseil} -Wl,--end-group ks_tracer ks_fuse)
-
 # Apart from `keyspan`, so that starting a program does not load TLS and TOML libraries.
 file(GLOB sources CONFIGURE_DEPENDS doctor/*.cpp)
 add_executable(keyspan-doctor ${sources} admin_client.cpp files.cpp keeper.cpp local_cluster.cpp
-               local_network.cpp)
+               local_network.cpp weather.cpp)
 target_link_libraries(keyspan-doctor PRIVATE ks_agent)
 
 file(GLOB sources CONFIGURE_DEPENDS profile/*.cpp)
 add_executable(keyspan-profile ${sources} admin_client.cpp files.cpp keeper.cpp local_cluster.cpp local_network.cpp
-  target.cpp)
-target_link_libraries(keyspan-profile PRIVATE ks_admin ks_warden dw xxhash)
+  target.cpp weather.cpp)
+target_link_libraries(keyspan-profile PRIVATE ks_admin ks_warden dw elf xxhash)
 
 add_library(keyspan_login MODULE login/hook.c login/restart.c)
 target_link_options(keyspan_login PRIVATE LINKER:-z,initfirst)

@@ -29,6 +29,7 @@ void add_blocked(CLI::App& keyspan);
 void add_profile(CLI::App& keyspan);
 void add_init(CLI::App& keyspan);
 void add_drain(CLI::App& keyspan);
+void add_relieve(CLI::App& keyspan);
 void add_shutdown(CLI::App& keyspan);
 void add_recover(CLI::App& keyspan);
 void add_page_recovery(CLI::App& recover, const Target& target);

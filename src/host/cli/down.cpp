@@ -4,12 +4,12 @@
 namespace keyspan::cli {
 namespace {
 
-struct Options {
+struct DownOptions {
   std::filesystem::path dir;
   bool keep_files = false;
 };
 
-void down(const Options& options) {
+void down(const DownOptions& options) {
   if (!LocalCluster::exists(options.dir)) {
     std::cerr << "keyspan: there is no cluster in " << options.dir << ", so there is nothing to stop\n";
     return;
@@ -22,7 +22,7 @@ void down(const Options& options) {
 }  // namespace
 
 void add_down(CLI::App& keyspan) {
-  auto options = std::make_shared<Options>();
+  auto options = std::make_shared<DownOptions>();
   CLI::App* command =
       keyspan.add_subcommand("down", "End a local cluster and its programs, and remove its files");
   command->add_option("--dir", options->dir, "The cluster's folder")->required();

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "cli/commands.h"
+#include "cli/table.h"
 #include "cli/target.h"
 #include "os/fd.h"
 
@@ -16,7 +17,7 @@ using namespace std::chrono_literals;
 
 constexpr auto kCancelPatience = 30s;
 
-struct Options {
+struct DrainOptions {
   Target target;
   std::optional<std::string> name;
   bool no_wait = false;
@@ -24,7 +25,7 @@ struct Options {
   bool cancel = false;
 };
 
-Json begin(const Options& options, const std::filesystem::path& agent) {
+Json begin(const DrainOptions& options, const std::filesystem::path& agent) {
   Json request{{"command", "drain"}, {"shards_only", options.shards_only}, {"cancel", options.cancel}};
   if (options.name) request["node"] = *options.name;
   if (!options.no_wait && !options.shards_only) {
@@ -42,7 +43,20 @@ const char* awaited(const Json& drain) {
                                   : "the council to do without it";
 }
 
-void await_cancellation(const Options& options, const std::filesystem::path& agent, Json drain) {
+// Such as ": 40012 migworker, 40013 migworker". A drain goes on even if the node does not list them.
+std::string programs_of(const std::filesystem::path& agent, const Json& drain) try {
+  if (!drain.at("accepted") || drain.at("copies") != 0) return "";
+  const Json nodes = ask_as_user(agent, {{"command", "processes"}});
+  const Json& processes = nodes.at(drain.at("name").get<std::string>()).at("processes");
+  if (processes.empty()) return "";
+  return ": " + first_few(processes, processes.size(), [](const Json& process) {
+           return printable(process.at("pid")) + " " + printable(process.at("command"));
+         });
+} catch (const std::exception&) {
+  return "";
+}
+
+void await_cancellation(const DrainOptions& options, const std::filesystem::path& agent, Json drain) {
   const auto deadline = std::chrono::steady_clock::now() + kCancelPatience;
   for (; drain.value("draining", true); drain = begin(options, agent)) {
     if (std::chrono::steady_clock::now() > deadline)
@@ -52,7 +66,7 @@ void await_cancellation(const Options& options, const std::filesystem::path& age
   fmt::print("{} is not draining\n", printable(drain.at("name")));
 }
 
-void drain(const Options& options) {
+void drain(const DrainOptions& options) {
   if (!options.name && !options.target.cluster_dir.empty() && !options.target.node) {
     throw std::runtime_error("say which node to drain: give its name, or --node");
   }
@@ -74,7 +88,7 @@ void drain(const Options& options) {
                       printable(drain.at("copies")), printable(drain["stalled"])));
     }
     if (turn % 20 == 0 && std::exchange(said, awaited(drain)) != awaited(drain))
-      fmt::print(stderr, "waiting for {}\n", said);
+      fmt::print(stderr, "waiting for {}{}\n", said, programs_of(agent, drain));
     std::this_thread::sleep_for(100ms);
     try {
       drain = ask_agent(
@@ -92,7 +106,7 @@ void drain(const Options& options) {
 }  // namespace
 
 void add_drain(CLI::App& keyspan) {
-  auto options = std::make_shared<Options>();
+  auto options = std::make_shared<DrainOptions>();
   CLI::App* command =
       keyspan.add_subcommand("drain", "Move a node's shards away, let its programs end, and stop its agent");
   options->target.add_options(*command);

@@ -14,7 +14,7 @@
 namespace keyspan::cli {
 namespace {
 
-struct Options {
+struct DrillOptions {
   std::filesystem::path dir;
   int node = 0;
   bool wipe = false;
@@ -31,13 +31,13 @@ void signal_agent(const LocalCluster& cluster, int node, int signal) {
 }
 
 // Unplugged first, so that the resets of its closing sockets reach nobody.
-void crash(const LocalCluster& cluster, const Options& options) {
+void crash(const LocalCluster& cluster, const DrillOptions& options) {
   set_unplugged(LocalCluster::ip(cluster.checked(options.node)), true);
   cluster.kill_nodes({options.node});
 }
 
 // Returns once the agent answers. Whether it is admitted depends on the rest of the cluster.
-void restart(const LocalCluster& cluster, const Options& options) {
+void restart(const LocalCluster& cluster, const DrillOptions& options) {
   const int node = options.node;
   crash(cluster, options);
   if (options.wipe) std::filesystem::remove_all(cluster.data_dir(node));
@@ -67,7 +67,7 @@ std::vector<int> all_but(const LocalCluster& cluster, const std::vector<int>& ex
   return nodes;
 }
 
-void cut_sides(const LocalCluster& cluster, const Options& options) {
+void cut_sides(const LocalCluster& cluster, const DrillOptions& options) {
   const std::vector<int> other =
       options.other_side.empty() ? all_but(cluster, options.side) : options.other_side;
   if (other.empty())
@@ -75,7 +75,7 @@ void cut_sides(const LocalCluster& cluster, const Options& options) {
   cut(addresses(cluster, options.side), addresses(cluster, other), !options.one_way);
 }
 
-void blackout(const LocalCluster& cluster, const Options& /*options*/) {
+void blackout(const LocalCluster& cluster, const DrillOptions& /*options*/) {
   const std::vector<std::string> all = addresses(cluster, all_but(cluster, {}));
   cut(all, all, false);
 }
@@ -83,12 +83,12 @@ void blackout(const LocalCluster& cluster, const Options& /*options*/) {
 }  // namespace
 
 void add_drill(CLI::App& keyspan) {
-  auto options = std::make_shared<Options>();
+  auto options = std::make_shared<DrillOptions>();
   CLI::App* drill = keyspan.add_subcommand("drill", "Put a fault into a local cluster, or take it out");
   drill->add_option("--dir", options->dir, "The cluster's folder")->required();
   drill->require_subcommand(1)->fallthrough();
 
-  using Action = void (*)(const LocalCluster&, const Options&);
+  using Action = void (*)(const LocalCluster&, const DrillOptions&);
   const auto add = [&](const char* name, const char* help, Action action) {
     return drill->add_subcommand(name, help)->callback([options, action] {
       const LocalCluster cluster = LocalCluster::open(options->dir);
@@ -106,12 +106,14 @@ void add_drill(CLI::App& keyspan) {
                crash);
   add_for_node("restart", "Start a node again, crashing it first if it runs", restart)
       ->add_flag("--wipe", options->wipe, "With an empty disk");
-  add_for_node(
-      "pause", "Stop a node's agent; its warden freezes the programs as the lease runs out",
-      [](const LocalCluster& cluster, const Options& given) { signal_agent(cluster, given.node, SIGSTOP); });
-  add_for_node("resume", "Let a paused agent go on", [](const LocalCluster& cluster, const Options& given) {
-    signal_agent(cluster, given.node, SIGCONT);
-  });
+  add_for_node("pause", "Stop a node's agent; its warden freezes the programs as the lease runs out",
+               [](const LocalCluster& cluster, const DrillOptions& given) {
+                 signal_agent(cluster, given.node, SIGSTOP);
+               });
+  add_for_node("resume", "Let a paused agent go on",
+               [](const LocalCluster& cluster, const DrillOptions& given) {
+                 signal_agent(cluster, given.node, SIGCONT);
+               });
   CLI::App* cut = add("cut", "Drop the packets between some nodes and the rest; cuts add up", cut_sides);
   cut->add_option("NODES", options->side, "Such as 1,2; they still reach each other")
       ->required()
@@ -119,7 +121,7 @@ void add_drill(CLI::App& keyspan) {
   cut->add_option("--from", options->other_side, "Cut them from these nodes only")->delimiter(',');
   cut->add_flag("--one-way", options->one_way, "Drop only what NODES send");
   add("blackout", "Cut every node from every other", blackout);
-  add("heal", "End all cuts", [](const LocalCluster&, const Options&) { heal_cuts(); });
+  add("heal", "End all cuts", [](const LocalCluster&, const DrillOptions&) { heal_cuts(); });
 }
 
 }  // namespace keyspan::cli

@@ -29,6 +29,7 @@ using warden::LiveProcess;
 constexpr char kManifest[] = "cluster.json";
 constexpr char kKey[] = "cluster.key";
 constexpr char kNetworkRecord[] = "network.pid";
+constexpr char kWeatherRecord[] = "weather.pid";
 constexpr char kConfig[] = "config.toml";
 constexpr auto kDyingPatience = 30s;
 
@@ -117,6 +118,7 @@ void LocalCluster::write_manifest() const {
   const Json manifest{{"nodes", shape_.nodes},
                       {"voters", shape_.voters},
                       {"domains", shape_.domains},
+                      {"copies", shape_.copies},
                       {"made_dir", made_dir_}};
   const fs::path scratch = node_dir(0) / kManifest;
   fs::create_directory(node_dir(0));
@@ -138,7 +140,8 @@ LocalCluster LocalCluster::open(const fs::path& dir) {
         fmt::format("there is no cluster in {:?}; start one with `keyspan up`", dir.string()));
   }
   return {dir,
-          {manifest.at("nodes"), manifest.at("voters"), manifest.value("domains", 0)},
+          {manifest.at("nodes"), manifest.at("voters"), manifest.value("domains", 0),
+           manifest.value("copies", 0)},
           manifest.at("made_dir")};
 }
 
@@ -185,6 +188,10 @@ void LocalCluster::enter_network() const {
   os::must(setns(holder.pidfd.get(), CLONE_NEWNET), "cannot enter the cluster's network (use sudo)");
 }
 
+void LocalCluster::set_weather(const Weather& weather) const {
+  warden::record_process(dir_ / kWeatherRecord, make_weather(weather));
+}
+
 void LocalCluster::start_agent(int node, bool first_start) const {
   const std::string domain = shape_.domains == 0 ? "" : fmt::format("rack{}", node % shape_.domains);
   std::vector<std::string> command{sibling_program("keyspand"),
@@ -203,6 +210,7 @@ void LocalCluster::start_agent(int node, bool first_start) const {
                                    "--config",
                                    kConfig};
   if (!domain.empty()) command.insert(command.end(), {"--domain", domain});
+  if (shape_.copies != 0) command.insert(command.end(), {"--default-copies", std::to_string(shape_.copies)});
   if (first_start) command.emplace_back("--first-start");
   start_keeper(command, node_dir(node), log_file(node));
 }
@@ -236,9 +244,11 @@ void LocalCluster::stop() const {
   std::iota(all.begin(), all.end(), 0);
   kill_nodes(all);
   for (const int node : all) remove_own_shm(run_dir(node));
-  const LiveProcess holder = warden::find_process(dir_ / kNetworkRecord);
-  send_kill(holder);
-  await_end(holder);
+  for (const char* record : {kWeatherRecord, kNetworkRecord}) {
+    const LiveProcess process = warden::find_process(dir_ / record);
+    send_kill(process);
+    await_end(process);
+  }
 }
 
 void LocalCluster::remove_files() const {
@@ -248,7 +258,7 @@ void LocalCluster::remove_files() const {
 }
 
 std::vector<fs::path> LocalCluster::files() const {
-  std::vector<fs::path> files{dir_ / kKey, dir_ / kNetworkRecord};
+  std::vector<fs::path> files{dir_ / kKey, dir_ / kNetworkRecord, dir_ / kWeatherRecord};
   for (int node = 0; node < shape_.nodes; ++node) files.push_back(node_dir(node));
   return files;
 }

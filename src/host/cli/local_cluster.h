@@ -4,13 +4,14 @@
 #include <string>
 #include <vector>
 
+#include "cli/weather.h"
 #include "warden/process_record.h"
 
 namespace keyspan::cli {
 
 // A cluster on this machine, known by its folder:
 //
-//     cluster.json  cluster.key  network.pid
+//     cluster.json  cluster.key  network.pid  weather.pid
 //     node0/  keeper.pid  agent.pid  config.toml  log  data/  run/
 //
 // Its agents share a network namespace that has only loopback, and each has an address of its own there.
@@ -22,6 +23,7 @@ class LocalCluster {
     int nodes = 0;
     int voters = 0;
     int domains = 0;  // nodes are dealt into so many failure domains; 0: each is its own
+    int copies = 0;   // unless the settings name a number; 0: as the agents choose
   };
 
   // Lays out the folder and makes the network, which the calling process enters. Starts no node.
@@ -59,6 +61,9 @@ class LocalCluster {
 
   // Moves the calling process into the cluster's network namespace.
   void enter_network() const;
+
+  // Requires the caller to be in that namespace. The weather lasts until stop().
+  void set_weather(const Weather& weather) const;
 
   // Requires the caller to be in that namespace. An agent that the cluster turns out is started again.
   void start_agent(int node, bool first_start = false) const;

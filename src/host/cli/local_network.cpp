@@ -1,5 +1,6 @@
 #include "cli/local_network.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <net/if.h>
 #include <sched.h>
@@ -40,6 +41,12 @@ void apply(const std::string& rules) {
   }
 }
 
+void become_daemon(const char* name) {
+  setsid();
+  prctl(PR_SET_NAME, name);
+  if (chdir("/") != 0) _exit(1);
+}
+
 }  // namespace
 
 pid_t make_network() {
@@ -52,11 +59,34 @@ pid_t make_network() {
 
   const pid_t holder = os::must(fork(), "cannot start a process");
   if (holder != 0) return holder;
-  setsid();
-  prctl(PR_SET_NAME, "keyspan-network");
+  become_daemon("keyspan-network");
   close_range(0, ~0U, 0);
-  if (chdir("/") != 0) _exit(1);
   for (;;) pause();
+}
+
+pid_t make_weather(const Weather& weather) {
+  int ends[2];
+  os::must(pipe2(ends, O_CLOEXEC), "cannot make a pipe");
+  const os::Fd failures(ends[0]);
+  const pid_t carrier = os::must(fork(), "cannot start a process");
+  if (carrier == 0) {
+    become_daemon("keyspan-weather");
+    dup2(ends[1], STDERR_FILENO);
+    close_range(STDERR_FILENO + 1, ~0U, 0);
+    try {
+      start_weather(weather);
+    } catch (const std::exception& error) {
+      fmt::print(stderr, "{}", error.what());
+      _exit(1);
+    }
+    close_range(0, STDERR_FILENO, 0);
+    for (;;) pause();
+  }
+  close(ends[1]);
+  std::string failure;
+  for (char letter = 0; read(failures.get(), &letter, 1) == 1;) failure += letter;
+  if (!failure.empty()) throw std::runtime_error(failure);
+  return carrier;
 }
 
 void set_unplugged(const std::string& address, bool unplugged) {

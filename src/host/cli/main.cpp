@@ -20,7 +20,7 @@ int main(int argc, char** argv) {
   add_login(app, program);
   for (const auto add :
        {add_space, add_status, add_top, add_ps, add_blocked, add_profile, add_doctor, add_init, add_drain,
-        add_shutdown, add_recover, add_dump, add_keygen, add_up, add_grow, add_down, add_drill})
+        add_relieve, add_shutdown, add_recover, add_dump, add_keygen, add_up, add_grow, add_down, add_drill})
     add(app);
   try {
     app.parse(dashes - argv, argv);

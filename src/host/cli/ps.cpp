@@ -9,7 +9,7 @@
 namespace keyspan::cli {
 namespace {
 
-struct Options {
+struct PsOptions {
   Target target;
   std::string space;
   std::optional<int32_t> ancestor;
@@ -36,7 +36,7 @@ void print(const Json& processes) {
   table.print();
 }
 
-void show_processes(const Options& options) {
+void show_processes(const PsOptions& options) {
   Processes all;
   std::vector<std::string> silent;
   const Json answers = ask_as_user(options.target.run_dir(), {{"command", "processes"}});
@@ -62,7 +62,7 @@ void show_processes(const Options& options) {
 }  // namespace
 
 void add_ps(CLI::App& keyspan) {
-  auto options = std::make_shared<Options>();
+  auto options = std::make_shared<PsOptions>();
   CLI::App* command = keyspan.add_subcommand("ps", "List the processes of all nodes");
   options->target.add_options(*command);
   command->add_option("--space", options->space, "Only those in this key space")->check(space_name());

@@ -9,7 +9,7 @@
 namespace keyspan::cli {
 namespace {
 
-struct Options {
+struct RestoreOptions {
   std::filesystem::path folder;
   std::optional<std::string> only;
   std::optional<std::string> as;
@@ -25,7 +25,8 @@ struct Contents {
 };
 
 // Calls `take` with the chosen spaces' records, and the cluster's that follow the first of them.
-Contents read_main_file(const Options& options, const std::function<void(const snapshot::Record&)>& take) {
+Contents read_main_file(const RestoreOptions& options,
+                        const std::function<void(const snapshot::Record&)>& take) {
   Contents contents;
   bool is_chosen = true;
   read_snapshot_file(options.folder, kMainFile, options.trust, [&](snapshot::Record record) {
@@ -51,7 +52,7 @@ Contents read_main_file(const Options& options, const std::function<void(const s
   return contents;
 }
 
-void restore(const std::filesystem::path& run_dir, const Options& options) {
+void restore(const std::filesystem::path& run_dir, const RestoreOptions& options) {
   std::vector<snapshot::Record> spaces;
   read_main_file(options, [&](const snapshot::Record& record) {
     if (std::holds_alternative<snapshot::Space>(record)) spaces.push_back(record);
@@ -91,7 +92,7 @@ void restore(const std::filesystem::path& run_dir, const Options& options) {
 }  // namespace
 
 void add_restore(CLI::App& space, const std::shared_ptr<const Target>& target) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<RestoreOptions>();
   CLI::App* command =
       space.add_subcommand("restore", "Bring back the spaces of a snapshot, all or none")->fallthrough();
   command->add_option("folder", options->folder, "The snapshot")->required();

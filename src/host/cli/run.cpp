@@ -12,9 +12,11 @@
 #include <functional>
 
 #include "abi/entry_protocol.h"
+#include "abi/pager_protocol.h"
 #include "cli/commands.h"
 #include "cli/enter/enter.h"
 #include "cli/files.h"
+#include "cli/job_profile.h"
 #include "cli/spread_options.h"
 #include "cli/target.h"
 #include "model/lazy_segments.h"
@@ -134,6 +136,16 @@ void add_saves_option(CLI::App& command) {
       ->check(CLI::IsMember({"strict", "lazy"}));
 }
 
+void add_lost_wait_option(CLI::App& command) {
+  const auto choose = [](int32_t wait) { setenv(pager::kLostWaitVariable, std::to_string(wait).c_str(), 1); };
+  command
+      .add_option_function<int32_t>(
+          "--lost-wait-ms", choose,
+          "Give SIGBUS this soon for a page that a crash has lost, and not after 30 s")
+      ->envname(pager::kLostWaitVariable)
+      ->check(CLI::Range(0, pager::kLongestLostWaitMs));
+}
+
 }  // namespace
 
 CLI::Validator space_name() {
@@ -165,10 +177,15 @@ void add_run(CLI::App& keyspan, const Words& after_dashes) {
   target->add_options(*command);
   add_space_option(*command);
   add_saves_option(*command);
+  add_lost_wait_option(*command);
   auto spread = std::make_shared<SpreadOptions>();
   spread->add_to(*command);
-  set_action(*command, [target, spread, after_dashes] {
+  const CLI::Option* profile =
+      command->add_flag("--profile")
+          ->description("At the job's end, say on standard error where its time went, and why");
+  set_action(*command, [target, spread, profile, after_dashes] {
     spread->export_plan(*target);
+    if (*profile) start_job_profile(*target);
     run_on_node(*target, after_dashes);
   });
 }

@@ -20,10 +20,11 @@ namespace {
 
 using pages::kPageSize;
 
-struct Options {
+struct SegmentOptions {
   int shmid = 0;
   std::string file;
   bool saved = false;
+  bool inexact = false;
   bool on_node = false;
 
   void add_to(CLI::App& command) {
@@ -35,7 +36,8 @@ struct Options {
   }
 };
 
-void restart_on_node(const Target& target, std::vector<std::string> arguments) {
+void restart_on_node(Target target, std::vector<std::string> arguments) {
+  target = {.own_run_dir = target.run_dir()};  // any node of a local cluster will do
   arguments.insert(arguments.begin(), sibling_program("keyspan"));
   run_on_node(target, std::move(arguments));
 }
@@ -94,7 +96,7 @@ Gaps write_segment(std::span<char> segment, int file, bool wants_saved) {
   return gaps;
 }
 
-void dump(const Options& options) {
+void dump(const SegmentOptions& options) {
   const std::span<char> segment = attach(options.shmid, SHM_RDONLY);
   const std::string failure = "cannot create " + options.file;
   os::Fd file(os::must(options.file == "-" ? dup(STDOUT_FILENO)
@@ -113,12 +115,50 @@ void dump(const Options& options) {
   }
 }
 
-void recover_pages(int shmid, pages::Remedy remedy) {
-  const bool clears = remedy == pages::Remedy::Zeros;
-  const pages::Report report =
-      ask_pager(attach(shmid, 0).data(), clears ? pager::kAdviceClearLost : pager::kAdviceRestoreLost);
+const char* describe(pages::Doubt doubt) {
+  switch (doubt) {
+    case pages::Doubt::LaterEffects:
+      return "the dead node's later stores or calls may have survived, while its stores to the lost pages "
+             "have not";
+    case pages::Doubt::MayReturn:
+      return "the dead node may yet return with later stores to another segment, unless root runs `keyspan "
+             "recover forget`";
+    case pages::Doubt::Lazy:
+      return "the segment is lazy, so the dead node's calls did not wait for all its stores";
+    case pages::Doubt::Destroyed:
+      return "a hardware error destroyed some of the pages, and their writer went on";
+    case pages::Doubt::LostShard:
+      return "a shard was lost, and with it the record of what the dead node stored later";
+    case pages::Doubt::SilentShard:
+    case pages::Doubt::None:
+      break;
+  }
+  return "some shards did not say what the dead node stored later (see `keyspan status`)";
+}
+
+void recover_pages(int shmid, int advice) {
+  const bool clears = advice == pager::kAdviceClearLost;
+  const pages::Report report = ask_pager(attach(shmid, 0).data(), advice);
+  if (report.doubt != pages::Doubt::None && report.lost_pages == 0) {
+    throw std::runtime_error(
+        fmt::format("nothing was restored, since that could leave what no kill could have left: {}. Start "
+                    "the job again from a "
+                    "checkpoint, or add --inexact if it can check or redo all that the dead node was doing",
+                    describe(report.doubt)));
+  }
+  const bool is_exact = advice == pager::kAdviceRestoreIfExact && report.doubt == pages::Doubt::None;
   PageList::replaced_by(report).print(stdout,
                                       clears ? "are zeros now" : "have their last saved contents now");
+  if (report.doubt != pages::Doubt::None) {
+    throw std::runtime_error(fmt::format(
+        "the restore was exact when it began, but may now have left what no kill could have left: {}",
+        describe(report.doubt)));
+  }
+  if (is_exact && report.lost_pages != 0) {
+    fmt::print(
+        "That is what a kill of the dead node's processes could have left in segments, sets and queues. "
+        "Their files may be further on.\n");
+  }
   if (report.lost_shards != 0) {
     throw std::runtime_error(
         "some pages were lost with their shard, and have no saved copy. Once root has run `keyspan recover "
@@ -135,7 +175,7 @@ void recover_pages(int shmid, pages::Remedy remedy) {
 }  // namespace
 
 void add_dump(CLI::App& keyspan) {
-  auto options = std::make_shared<Options>();
+  auto options = std::make_shared<SegmentOptions>();
   auto target = std::make_shared<Target>();
   CLI::App* command = keyspan.add_subcommand("dump", "Write a shared memory segment to a file");
   target->add_options(*command);
@@ -150,18 +190,23 @@ void add_dump(CLI::App& keyspan) {
 }
 
 void add_page_recovery(CLI::App& recover, const Target& target) {
-  const auto add = [&](const char* name, pages::Remedy remedy, const char* description) {
-    auto options = std::make_shared<Options>();
+  auto options = std::make_shared<SegmentOptions>();
+  const auto add = [&](const char* name, int advice, const char* description) {
     CLI::App* command = recover.add_subcommand(name, description)->fallthrough();
     options->add_to(*command);
-    command->callback([=, &target] {
-      if (options->on_node) return recover_pages(options->shmid, remedy);
-      restart_on_node(target, {"recover", name, "--on-node", std::to_string(options->shmid)});
+    return command->callback([=, &target] {
+      if (options->on_node)
+        return recover_pages(options->shmid, options->inexact ? pager::kAdviceRestoreLost : advice);
+      std::vector<std::string> words{"recover", name, "--on-node", std::to_string(options->shmid)};
+      if (options->inexact) words.emplace_back("--inexact");
+      restart_on_node(target, std::move(words));
     });
   };
-  add("restore-pages", pages::Remedy::SavedCopy,
-      "Give a segment's lost pages their last saved contents, for good. Needs only the right to write it");
-  add("clear-pages", pages::Remedy::Zeros,
+  add("restore-pages", pager::kAdviceRestoreIfExact,
+      "Give a segment's lost pages their last saved contents, for good. Needs only the right to write it")
+      ->add_flag("--inexact", options->inexact,
+                 "Even if later stores have survived, which no kill could cause");
+  add("clear-pages", pager::kAdviceClearLost,
       "Turn a segment's lost pages into zeros, for good. Needs only the right to write it");
 }
 

@@ -13,7 +13,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr auto kPatience = 60s;
+constexpr auto kShutdownPatience = 60s;
 
 void shut_down(const Target& target, const std::optional<std::string>& folder) {
   const std::filesystem::path agent = target.run_dir();
@@ -23,8 +23,8 @@ void shut_down(const Target& target, const std::optional<std::string>& folder) {
     ask_agent(agent, {{"command", "status"}});  // which only root may
     order["saved"] = save_cluster(keeps_still.emplace(agent), agent, *folder);
   }
-  const Json outcome = ask_agent(agent, order, kPatience);
-  while (try_status(agent, kPatience)) std::this_thread::sleep_for(100ms);
+  const Json outcome = ask_agent(agent, order, kShutdownPatience);
+  while (try_status(agent, kShutdownPatience)) std::this_thread::sleep_for(100ms);
   const int stopped = outcome.at("stopped");
   fmt::print("{} {} shut down\n", stopped, stopped == 1 ? "node has" : "nodes have");
   if (!outcome.at("knows_nodes")) {

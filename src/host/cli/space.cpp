@@ -17,9 +17,9 @@ namespace keyspan::cli {
 namespace {
 
 // Each of these may have to wait for a node's expulsion.
-constexpr std::chrono::seconds kPatience{30};
+constexpr std::chrono::seconds kSpacePatience{30};
 
-struct Options {
+struct SpaceOptions {
   Target target;
   std::string name;
   std::optional<std::string> owner;
@@ -33,7 +33,7 @@ struct Options {
   bool json = false;
 
   Json ask(const Json& request) const {
-    return ask_agent(target.run_dir(), request, kPatience, admin::kUsersSocket);
+    return ask_agent(target.run_dir(), request, kSpacePatience, admin::kUsersSocket);
   }
 };
 
@@ -84,7 +84,7 @@ std::string memory_text(const Json& space) {
                      is_partly_counted(space) ? "+" : "");
 }
 
-void list(const Options& options) {
+void list(const SpaceOptions& options) {
   const Json spaces = options.ask({{"command", "list-spaces"}}).at("spaces");
   if (options.ask({{"command", "health"}}).at("shards").at("lost") != 0)
     fmt::print(stderr, "keyspan: this list leaves out the objects of lost shards; see `keyspan status`\n");
@@ -112,7 +112,7 @@ void list(const Options& options) {
     fmt::print("\n+ leaves out the pages of shards that did not answer in time; see `keyspan status`.\n");
 }
 
-void create(const Options& options) {
+void create(const SpaceOptions& options) {
   options.ask({{"command", "create-space"},
                {"name", options.name},
                {"holder", options.holder},
@@ -120,7 +120,7 @@ void create(const Options& options) {
                {"owner", options.owner ? user_id(*options.owner) : geteuid()}});
 }
 
-Json change(const Options& options, const char* command) {
+Json change(const SpaceOptions& options, const char* command) {
   return options.ask({{"command", command},
                       {"name", options.name},
                       {"owner", options.owner ? user_id(*options.owner) : sysv::SitePolicy::kEveryUser},
@@ -128,14 +128,14 @@ Json change(const Options& options, const char* command) {
                       {"reset", options.reset}});
 }
 
-void set(const Options& options) { change(options, "set-space"); }
+void set(const SpaceOptions& options) { change(options, "set-space"); }
 
-void defaults(const Options& options) {
+void defaults(const SpaceOptions& options) {
   const Json settings = change(options, "set-defaults").at("defaults");
   fmt::print("{}\n", settings.empty() ? "there are no defaults" : settings_text(settings));
 }
 
-void cap(const Options& options) {
+void cap(const SpaceOptions& options) {
   const Json caps = change(options, "set-caps").at("caps");
   Table table({"USER", "CAPS"});
   for (const Json& row : caps)
@@ -143,18 +143,18 @@ void cap(const Options& options) {
   table.print();
 }
 
-void allow(const Options& options) {
+void allow(const SpaceOptions& options) {
   Json request{{"command", "allow-space"}, {"name", options.name}};
   for (const std::string& user : options.users) request["users"].push_back(user_id(user));
   for (const std::string& group : options.groups) request["groups"].push_back(group_id(group));
   options.ask(request);
 }
 
-void remove(const Options& options) {
+void remove(const SpaceOptions& options) {
   options.ask({{"command", "remove-space"}, {"name", options.name}, {"if_exists", options.if_exists}});
 }
 
-void release(const Options& options) {
+void release(const SpaceOptions& options) {
   options.ask({{"command", "release-space"},
                {"name", options.name},
                {"holder", options.holder},
@@ -164,11 +164,11 @@ void release(const Options& options) {
 }  // namespace
 
 void add_space(CLI::App& keyspan) {
-  auto options = std::make_shared<Options>();
+  auto options = std::make_shared<SpaceOptions>();
   CLI::App* space = keyspan.add_subcommand("space", "List, make, set, share, save or remove key spaces");
   options->target.add_options(*space);
   space->require_subcommand(1);
-  const auto add = [&](const char* name, const char* help, void (*action)(const Options&)) {
+  const auto add = [&](const char* name, const char* help, void (*action)(const SpaceOptions&)) {
     CLI::App* command = space->add_subcommand(name, help)->fallthrough();
     command->callback([options, action] { action(*options); });
     if (action != list && action != defaults && action != cap)

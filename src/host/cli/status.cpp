@@ -10,7 +10,7 @@
 namespace keyspan::cli {
 namespace {
 
-struct Options {
+struct StatusOptions {
   Target target;
   bool json = false;
 };
@@ -46,7 +46,7 @@ const char* council_role(const Json& node) {
   return node.at("voter") ? "voter" : "";
 }
 
-void print(const Json& status) {
+void print_status(const Json& status) {
   const Json& nodes = status.at("nodes");
   const Json& shards = status.at("shards");
   fmt::print("Seen from {}: {}\n", status.at("name").is_null() ? "this node" : printable(status.at("name")),
@@ -60,6 +60,10 @@ void print(const Json& status) {
   if (const int exposed = status.at("shards_in_one_domain"); exposed > 0)
     fmt::print("{} shards have all their copies in one domain, until the others have more machines or room\n",
                exposed);
+  for (const Json& node : nodes) {
+    if (const Json& why = node.at("relieved_because"); !why.is_null())
+      fmt::print("{} is relieved of its shards: {}\n", printable(node.at("name")), printable(why));
+  }
   for (const Json& name : status.at("saving_on")) {
     fmt::print(
         "Jobs are being paused by `keyspan shutdown --save` on {}; end that command to let them go on\n",
@@ -88,7 +92,7 @@ std::chrono::milliseconds patience_for_pages(const Json& status) {
   return cut ? kBriefPatience : std::chrono::seconds(5);
 }
 
-void show_status(const Options& options) {
+void show_status(const StatusOptions& options) {
   const std::filesystem::path agent = options.target.run_dir();
   Json status = ask_agent(agent, {{"command", "status"}});
   const Json roll_call =
@@ -104,14 +108,14 @@ void show_status(const Options& options) {
   if (options.json) {
     fmt::print("{}\n", status.dump(2));
   } else {
-    print(status);
+    print_status(status);
   }
 }
 
 }  // namespace
 
 void add_status(CLI::App& keyspan) {
-  auto options = std::make_shared<Options>();
+  auto options = std::make_shared<StatusOptions>();
   CLI::App* command =
       keyspan.add_subcommand("status", "Show the cluster's nodes, shards, and lost and hot pages");
   options->target.add_options(*command);

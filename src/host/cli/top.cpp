@@ -18,16 +18,26 @@ namespace {
 
 constexpr size_t kRows = 10;
 
-struct Options {
+struct TopOptions {
   Target target;
   bool json = false;
   bool once = false;
   double interval = 1;
+  std::string space;
+
+  // Those whose `field` names the chosen space, if there is one.
+  Json in_space(const Json& rows, const char* field = "space") const {
+    Json kept = Json::array();
+    std::ranges::copy_if(rows, std::back_inserter(kept),
+                         [&](const Json& row) { return space.empty() || row.value(field, "") == space; });
+    return kept;
+  }
 };
 
 struct Sample {
-  explicit Sample(const std::filesystem::path& agent)
-      : nodes(ask_as_user(agent, {{"command", "roll-call"}})), objects(ask_objects(agent, "outlines")) {}
+  Sample(const std::filesystem::path& agent, const TopOptions& options)
+      : nodes(ask_as_user(agent, {{"command", "roll-call"}})),
+        objects(options.in_space(ask_objects(agent, "outlines"))) {}
 
   std::chrono::steady_clock::time_point time = std::chrono::steady_clock::now();
   Json nodes;
@@ -115,7 +125,7 @@ Json compare(const Sample& before, const Sample& after) {
           {"busiest_nodes", busiest(std::move(nodes))}};
 }
 
-void print(const Json& top) {
+void print_top(const Json& top) {
   fmt::print("{} nodes, over {:.1f} s. Times include sleep.\n\n", printable(top.at("nodes_answering")),
              top.at("seconds").get<double>());
   Table calls({"CALL", "PER SECOND", "P50 US", "P99 US"});
@@ -158,11 +168,11 @@ void print(const Json& top) {
 }
 
 // The fullest first. The rest of the view is of use even while the spaces' shard is lost.
-Json ask_quotas(const std::filesystem::path& agent) try {
+Json ask_quotas(const std::filesystem::path& agent, const TopOptions& options) try {
   const Json answer =
       ask_agent(agent, {{"command", "list-quotas"}}, std::chrono::seconds(10), admin::kUsersSocket);
   std::vector<Json> rows;
-  for (const Json& space : answer.at("spaces")) {
+  for (const Json& space : options.in_space(answer.at("spaces"), "name")) {
     Json& row = rows.emplace_back();
     for (const char* field : {"name", "quota_bytes", "quota_used_bytes"}) row[field] = space.at(field);
   }
@@ -175,29 +185,32 @@ Json ask_quotas(const std::filesystem::path& agent) try {
   return Json::array();
 }
 
-void show_top(const Options& options) {
+void show_top(const TopOptions& options) {
   const std::filesystem::path agent = options.target.run_dir();
   const bool live = !options.once && !options.json && isatty(STDOUT_FILENO) != 0;
-  Sample before(agent);
+  Sample before(agent, options);
   do {
     std::this_thread::sleep_for(std::chrono::duration<double>(options.interval));
-    Sample after(agent);
+    Sample after(agent, options);
     Json top = compare(before, after);
     top["pages"] = ask_pages(agent, kBriefPatience);
-    top["quotas"] = ask_quotas(agent);
+    if (!top["pages"].is_null()) top["pages"]["hot"] = options.in_space(top["pages"].at("hot"));
+    top["quotas"] = ask_quotas(agent, options);
     before = std::move(after);
     if (options.json) return fmt::print("{}\n", top.dump(2));
     if (live) fmt::print("\033[H\033[J");
-    print(top);
+    print_top(top);
   } while (live);
 }
 
 }  // namespace
 
 void add_top(CLI::App& keyspan) {
-  auto options = std::make_shared<Options>();
+  auto options = std::make_shared<TopOptions>();
   CLI::App* command = keyspan.add_subcommand("top", "Show call rates, latencies, and hot objects and pages");
   options->target.add_options(*command);
+  command->add_option("--space", options->space, "Only this key space's objects, hot pages and quota")
+      ->check(space_name());
   command->add_flag("--json", options->json, "Print one sample as JSON");
   command->add_flag("--once", options->once, "Print one sample, even in a terminal");
   command->add_option("--interval", options->interval, "Seconds that a sample covers (default: 1)")

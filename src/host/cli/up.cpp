@@ -14,12 +14,13 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-struct Options {
+struct UpOptions {
   int nodes = 0;
   int voters = 0;
   int domains = 0;
   std::filesystem::path dir;
   std::string config_file;
+  Weather weather;
 };
 
 int usual_voters(int nodes) {
@@ -27,13 +28,10 @@ int usual_voters(int nodes) {
   return nodes < 16 ? 3 : 5;
 }
 
-std::string config_text(const Options& options) {
+std::string config_text(const UpOptions& options) {
   std::stringstream text;
   if (!options.config_file.empty()) text << std::ifstream(options.config_file).rdbuf();
-  // An agent takes a council of one to mean a cluster of one.
-  const bool needs_copies = options.voters == 1 && options.nodes > 1;
-  const bool has_copies = ('\n' + text.str()).find("\ncopies") != std::string::npos;
-  return text.str().insert(0, needs_copies && !has_copies ? "copies = 2\n" : "");
+  return text.str();
 }
 
 // What a node with this status still waits for; nothing once it serves and sees a whole cluster at rest.
@@ -76,14 +74,17 @@ void await_service(const LocalCluster& cluster) {
   }
 }
 
-void up(Options options) {
+void up(UpOptions options) {
   if (options.voters == 0) options.voters = usual_voters(options.nodes);
   if (options.voters > options.nodes)
     throw std::runtime_error("the council cannot be larger than the cluster");
   warden::check_machine();
+  // An agent takes a council of one to mean a cluster of one.
+  const int copies = options.voters == 1 && options.nodes > 1 ? 2 : 0;
   const LocalCluster cluster = LocalCluster::create(
-      options.dir, {options.nodes, options.voters, options.domains}, config_text(options));
+      options.dir, {options.nodes, options.voters, options.domains, copies}, config_text(options));
   try {
+    if (options.weather.delay_ms > 0 || options.weather.loss > 0) cluster.set_weather(options.weather);
     for (int node = 0; node < cluster.size(); ++node) cluster.start_agent(node, true);
     await_service(cluster);
   } catch (const std::exception&) {
@@ -121,7 +122,7 @@ void add_grow(CLI::App& keyspan) {
 }
 
 void add_up(CLI::App& keyspan) {
-  auto options = std::make_shared<Options>();
+  auto options = std::make_shared<UpOptions>();
   CLI::App* command =
       keyspan.add_subcommand("up", "Start a cluster on this machine, and return when it serves");
   command->add_option("--nodes", options->nodes, "How many nodes")
@@ -136,6 +137,10 @@ void add_up(CLI::App& keyspan) {
       ->check(CLI::IsMember({1, 3, 5}));
   command->add_option("--domains", options->domains, "Deal the nodes into so many failure domains")
       ->check(CLI::Range(1, LocalCluster::kMaxNodes));
+  command->add_option("--delay-ms", options->weather.delay_ms, "Delay each packet, as a real network does")
+      ->check(CLI::Range(0.0, 100.0));
+  command->add_option("--loss", options->weather.loss, "Lose this percentage of the packets")
+      ->check(CLI::Range(0.0, 10.0));
   command->callback([options] { up(*options); });
 }
 

@@ -67,8 +67,6 @@ constexpr std::string_view kLocalTypes[] = {"ext2",
                                             "fuse.squashfuse_ll",
                                             "fuse.fuse2fs"};
 
-bool is_local(const Mount& mount) { return std::ranges::count(kLocalTypes, mount.type) != 0; }
-
 std::string read_file(const char* path) {
   std::string text;
   std::getline(std::ifstream(path), text, '\0');
@@ -231,6 +229,8 @@ uint32_t private_number(uint64_t boot, uint32_t device) {
 }
 
 }  // namespace
+
+bool is_local(const Mount& mount) { return std::ranges::count(kLocalTypes, mount.type) != 0; }
 
 std::vector<Mount> parse_mounts(std::string_view mountinfo) {
   std::vector<Mount> table;

@@ -23,6 +23,9 @@ struct Mount {
   std::string source;
 };
 
+// Whether its type pins it to one machine.
+bool is_local(const Mount& mount);
+
 std::vector<Mount> parse_mounts(std::string_view mountinfo);
 
 // What a machine has mounted, and what one of its programs sees.

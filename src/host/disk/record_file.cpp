@@ -21,8 +21,10 @@ namespace keyspan::disk {
 namespace {
 
 // The file is this line, its own Birth, then each record behind a RecordHeader. The number changes with the
-// layout of the file or of what the council stores in it.
-constexpr std::string_view kFormatLine = "keyspan council log, format 2\n";
+// layout of the file or of what the council stores in it. Format 2 differs only in that no member is
+// relieved.
+constexpr std::string_view kFormatLine = "keyspan council log, format 3\n";
+constexpr std::string_view kFormatLineWithoutRelief = "keyspan council log, format 2\n";
 constexpr std::string_view kFormatLineWithoutBirth = "keyspan council log, format 1\n";
 static_assert(kFormatLine.size() == kFormatLineWithoutBirth.size());
 
@@ -68,7 +70,7 @@ Records read_records(const std::filesystem::path& folder) {
   if (!file) throw std::system_error(errno, std::generic_category(), "read " + path.string());
   const std::string contents(std::istreambuf_iterator<char>(file), {});
   if (contents.empty()) return {};
-  const bool has_birth = contents.starts_with(kFormatLine);
+  const bool has_birth = contents.starts_with(kFormatLine) || contents.starts_with(kFormatLineWithoutRelief);
   if (!has_birth && !contents.starts_with(kFormatLineWithoutBirth)) {
     throw std::runtime_error(fmt::format(
         "{} has a format that this keyspand does not know; run the version that wrote it, or remove the file",

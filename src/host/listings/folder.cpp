@@ -11,7 +11,7 @@
 namespace keyspan::listings {
 
 Folder::Folder(os::EventLoop& loop, sysv::Caller& caller, const std::filesystem::path& run_dir,
-               const programs::SpaceFinder& space_of)
+               const programs::SpaceFinder& space_of, int copies_device)
     : loop_(loop),
       mount_(loop, fuse::Purpose::Listings),
       queues_(mount_, "msg", sysv::Kind::Queue, caller, space_of),
@@ -24,9 +24,10 @@ Folder::Folder(os::EventLoop& loop, sysv::Caller& caller, const std::filesystem:
     fstat(mount_.root(), &root);
   });
   // Edge-triggered, so that running out of descriptors does not make the loop spin.
-  watch_ = loop.watch(listener_.get(), EPOLLIN | EPOLLET, [this](uint32_t) {
+  watch_ = loop.watch(listener_.get(), EPOLLIN | EPOLLET, [this, copies_device](uint32_t) {
     while (const os::Fd runner{accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC)})
-      warden::send_packet(runner.get(), warden::EntryPacket::Welcome, {}, std::array{mount_.device()});
+      warden::send_packet(runner.get(), warden::EntryPacket::Welcome, {},
+                          std::array{mount_.device(), copies_device});
   });
   loop.add(*this);
 }

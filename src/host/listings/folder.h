@@ -8,12 +8,13 @@
 namespace keyspan::listings {
 
 // Serves the FUSE file system that programs have at /proc/sysvipc. Each `keyspan run` gets the connection
-// from a socket in `run_dir`, and mounts it in its own namespace.
+// from a socket in `run_dir`, and mounts it in its own namespace. So it does with `copies_device`, the
+// connection for warden::kCopiesPath, which must stay open until let_readers_go().
 class Folder final : private os::Task {
  public:
   // Throws std::system_error. The Caller must not deliver a result once this is destroyed.
   Folder(os::EventLoop& loop, sysv::Caller& caller, const std::filesystem::path& run_dir,
-         const programs::SpaceFinder& space_of);
+         const programs::SpaceFinder& space_of, int copies_device);
   ~Folder() override { loop_.remove(*this); }
 
   // Fails every read, so that killed readers can end.

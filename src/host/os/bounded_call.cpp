@@ -82,38 +82,34 @@ bool BoundedCaller::run(std::function<void()> call, Duration work) {
   } catch (const std::system_error&) {
     return false;
   }
-  returned_ = std::make_shared<std::atomic<bool>>(false);
-  deputy->start([returned = returned_, call = std::move(call)] {
+  // The call's end sets it, and so does the end of the wait. The second to do so takes back the lateness.
+  const auto is_over = std::make_shared<std::atomic<bool>>(false);
+  ++counts_->open;
+  deputy->start([counts = counts_, is_over, call = std::move(call)] {
     call();
-    *returned = true;
+    --counts->open;
+    if (is_over->exchange(true)) --counts->late;
   });
-  if (wait(work)) return true;
+  if (wait_briefly([&] { return is_over->load(); }, work)) return true;
+  ++counts_->late;
+  if (is_over->exchange(true)) {
+    --counts_->late;
+    return true;
+  }
   deputy.reset();
   return false;
 }
 
-void BoundedCaller::start(Workers& workers, std::function<void()> call, std::function<void()> after) {
-  returned_ = std::make_shared<std::atomic<bool>>(false);
-  unawaited_ = true;
-  workers.run(
-      [returned = returned_, call = std::move(call), after = std::move(after)] {
-        call();
-        *returned = true;
-        after();
-      },
-      [] {});
-}
-
 // A thread that slept here would be woken on some idle core, which takes longer than most calls. Turns are
 // counted too, since on a busy core one of them can last longer than all the patience.
-bool BoundedCaller::wait(Duration work) const {
+bool wait_briefly(absl::FunctionRef<bool()> has_ended, Duration work) {
   constexpr int kFewestTurns = 8;
   const auto limit = std::chrono::steady_clock::now() + kPatience;
-  for (int turns = 0; is_late() && (turns < kFewestTurns || std::chrono::steady_clock::now() < limit);
+  for (int turns = 0; !has_ended() && (turns < kFewestTurns || std::chrono::steady_clock::now() < limit);
        ++turns)
     sched_yield();
-  while (is_late() && std::chrono::steady_clock::now() < limit + work) std::this_thread::sleep_for(200us);
-  return !is_late();
+  while (!has_ended() && std::chrono::steady_clock::now() < limit + work) std::this_thread::sleep_for(200us);
+  return has_ended();
 }
 
 }  // namespace keyspan::os

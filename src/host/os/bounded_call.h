@@ -3,6 +3,8 @@
 // System calls that a program can make sleep for as long as it likes, such as those that need the lock of its
 // address space. Such a sleep has no limit and ignores signals, so another thread makes the call.
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <functional>
 #include <memory>
@@ -10,15 +12,22 @@
 #include <utility>
 
 #include "base/time.h"
-#include "os/workers.h"
 
 namespace keyspan::os {
 
+// Gives another thread a few milliseconds, and the time for its `work`. Returns whether it has ended.
+bool wait_briefly(absl::FunctionRef<bool()> has_ended, Duration work = {});
+
 // Makes calls on behalf of one program, and waits a few milliseconds at most for each. A call that takes
 // longer is *late*: it goes on, its result is dropped, and no other is made until it has returned. So a
-// program costs its caller one short wait and one thread.
+// program costs its caller one short wait and one thread. Copies count as one caller, and each may be used on
+// another thread.
 class BoundedCaller {
  public:
+  BoundedCaller() = default;
+  BoundedCaller(const BoundedCaller&) = default;  // a move would leave one that cannot be used
+  BoundedCaller& operator=(const BoundedCaller&) = default;
+
   // Empty if this call or an earlier one is late. `call` must own all that it uses, and must not throw. It
   // gets more time for the `work` that it is known to need.
   template <class Call>
@@ -28,22 +37,25 @@ class BoundedCaller {
     return std::move(*result);
   }
 
-  // Has a worker make the call and then `after`, and does not wait. The next is_late() does, if it must.
-  // Requires that no call is late.
-  void start(Workers& workers, std::function<void()> call, std::function<void()> after);
+  bool is_late() const { return counts_->late != 0; }
 
-  bool is_late() const {
-    return std::exchange(unawaited_, false) ? !wait() : returned_ != nullptr && !*returned_;
-  }
+  // Those that are late, and those for which some thread still waits.
+  unsigned open_calls() const { return counts_->open; }
 
   // Gives the last call another few milliseconds. Returns whether it has returned.
-  bool wait(Duration work = {}) const;
+  bool wait(Duration work = {}) const {
+    return wait_briefly([this] { return !is_late(); }, work);
+  }
 
  private:
+  struct Counts {
+    std::atomic<unsigned> open = 0;
+    std::atomic<unsigned> late = 0;
+  };
+
   bool run(std::function<void()> call, Duration work);
 
-  std::shared_ptr<std::atomic<bool>> returned_;  // of the last call
-  mutable bool unawaited_ = false;
+  std::shared_ptr<Counts> counts_ = std::make_shared<Counts>();
 };
 
 }  // namespace keyspan::os

@@ -3,11 +3,26 @@
 #include <gtest/gtest.h>
 
 #include <future>
+#include <latch>
+#include <thread>
 
 namespace keyspan::os {
 namespace {
 
 bool returns_at_last(const BoundedCaller& caller) { return caller.wait(20s); }
+
+TEST(BoundedCaller, ACopysLateCallOnAnotherThreadHoldsUpTheOriginal) {
+  BoundedCaller caller;
+  const auto gate = std::make_shared<std::latch>(1);
+  std::jthread([gate, copy = caller]() mutable {
+    EXPECT_FALSE(copy([gate] { return gate->wait(), true; }));
+  }).join();
+  EXPECT_EQ(caller.open_calls(), 1);
+  EXPECT_FALSE(caller([] { return true; }));
+  gate->count_down();
+  EXPECT_TRUE(returns_at_last(caller));
+  EXPECT_EQ(caller.open_calls(), 0);
+}
 
 TEST(BoundedCaller, ACallThatIsLateBeforeItHasBegunIsStillMade) {
   BoundedCaller caller;

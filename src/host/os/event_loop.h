@@ -11,6 +11,8 @@
 
 #include "base/time.h"
 #include "os/fd.h"
+#include "os/helper_policy.h"
+#include "os/naps.h"
 #include "os/spare_cores.h"
 
 namespace keyspan::os {
@@ -76,7 +78,14 @@ class EventLoop {
 
   // Until then the loop polls instead of sleeping, whenever the machine has a core to spare.
   void poll_until(Time time) { poll_until_ = time; }
-  bool polling() const { return polling_; }  // in this turn
+  // The same for a longer and less certain wait, which needs several cores to spare.
+  void linger_until(Time time) { linger_until_ = time; }
+
+  Naps& naps() { return naps_; }
+  HelperPolicy& helper_policy() { return helper_policy_; }
+
+  // Whether a worker should stay awake for its next job.
+  bool may_workers_linger() { return polling_ || (helper_policy_.is_full() && spare_cores_.any(turn_time_)); }
 
   // When this turn began. It saves a look at the clock where a turn's length does not matter.
   Time turn_time() const { return turn_time_; }
@@ -96,7 +105,7 @@ class EventLoop {
     bool comes_again = false;  // if its event is passed over
   };
 
-  bool wait(Time deadline, bool asleep);
+  bool wait(Time deadline, bool asleep, Duration nap = {});
   bool handle(std::span<const epoll_event> events);
   void note_sleep(Time began);
   bool poll_tasks();
@@ -111,11 +120,14 @@ class EventLoop {
   size_t passed_over_ = 0;    // where the last turn's slice ended among its events
   std::vector<Task*> tasks_;  // null where one was removed during this turn
   SpareCores spare_cores_{clock_};
+  Naps naps_;
+  HelperPolicy helper_policy_;
   Time turn_time_ = clock_.now();
   Time woke_ = turn_time_;
   Duration time_awake_{};  // as of `woke_`
   Duration strain_{};      // time awake less time asleep, within bounds, as of `woke_`
   Time poll_until_;
+  Time linger_until_;
   bool polling_ = false;
   bool stopped_ = false;
 };

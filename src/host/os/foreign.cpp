@@ -48,7 +48,9 @@ ForeignFd::~ForeignFd() {
 long receive_plain(int socket, void* data, size_t size) {
   iovec part{data, size};
   msghdr message{.msg_iov = &part, .msg_iovlen = 1};
-  const ssize_t seen = recvmsg(socket, &message, MSG_DONTWAIT | MSG_TRUNC | MSG_PEEK);
+  const auto look = [&] { return recvmsg(socket, &message, MSG_DONTWAIT | MSG_TRUNC | MSG_PEEK); };
+  ssize_t seen = look();
+  if (seen == 0) seen = look();  // a last packet and the hang-up may both have come during the first look
   if (seen < 0) return -errno;
   if ((message.msg_flags & MSG_CTRUNC) != 0) return -EBADMSG;
   take_peeked(socket, data, std::min<size_t>(seen, size));

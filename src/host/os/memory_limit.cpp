@@ -1,6 +1,7 @@
 #include "os/memory_limit.h"
 
 #include <sys/resource.h>
+#include <sys/sysinfo.h>
 
 #include <algorithm>
 #include <fstream>
@@ -59,6 +60,13 @@ int64_t cgroup_limit(const fs::path& root) {
 
 int64_t memory_limit(double share, const fs::path& root) {
   return std::min(cgroup_limit(root), static_cast<int64_t>(static_cast<double>(machine_limit(root)) * share));
+}
+
+bool exceeds_memory(uint64_t bytes, const fs::path& root) {
+  struct sysinfo machine{};
+  sysinfo(&machine);
+  return bytes > (machine.totalram + machine.totalswap) * machine.mem_unit &&
+         number_in(root / "proc/sys/vm/overcommit_memory") != 1;
 }
 
 }  // namespace keyspan::os

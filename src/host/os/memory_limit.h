@@ -13,4 +13,7 @@ int64_t memory_limit(double share, const std::filesystem::path& root = "/");
 // The first of those alone.
 int64_t cgroup_limit(const std::filesystem::path& root = "/");
 
+// Whether the kernel would refuse to reserve this much in one piece, even on an idle machine.
+bool exceeds_memory(uint64_t bytes, const std::filesystem::path& root = "/");
+
 }  // namespace keyspan::os

@@ -26,6 +26,12 @@ TEST(MemoryLimit, IsTheLowestOfTheMachineItsCommitLimitAndTheCgroups) {
   EXPECT_EQ(memory_limit(0.5, root), 1000000);
   write("sys/fs/cgroup/system.slice/keyspan.service/memory.high", "900000\n");
   EXPECT_EQ(memory_limit(0.5, root), 900000);
+
+  constexpr uint64_t kPetabyte = uint64_t{1} << 50;
+  EXPECT_FALSE(exceeds_memory(1 << 20, root));
+  EXPECT_TRUE(exceeds_memory(kPetabyte, root));
+  write("proc/sys/vm/overcommit_memory", "1\n");
+  EXPECT_FALSE(exceeds_memory(kPetabyte, root));
   fs::remove_all(root);
 }
 

@@ -9,7 +9,7 @@
 
 namespace keyspan::os {
 
-inline constexpr size_t kMaxPacketDescriptors = 4;
+inline constexpr size_t kMaxPacketDescriptors = 5;
 
 bool send_packet(int socket, const void* data, size_t size, std::span<const int> descriptors = {});
 

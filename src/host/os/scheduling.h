@@ -9,7 +9,7 @@
 
 namespace keyspan::os {
 
-// The kernel's sched_attr, for the calling thread. Debian 12's C library has no wrappers.
+// The kernel's sched_attr, by default for the calling thread. Debian 12's C library has no wrappers.
 struct Scheduling {
   static Scheduling present() {
     Scheduling scheduling;
@@ -23,7 +23,7 @@ struct Scheduling {
   static Scheduling of_agent() { return {.flags = SCHED_FLAG_RESET_ON_FORK, .nice = -15, .slice = 200'000}; }
 
   // Returns -1 and sets errno if it is refused.
-  long apply() const { return syscall(SYS_sched_setattr, 0, this, 0); }
+  long apply(pid_t thread = 0) const { return syscall(SYS_sched_setattr, thread, this, 0); }
 
   uint32_t size = sizeof(Scheduling);
   uint32_t policy = SCHED_OTHER;

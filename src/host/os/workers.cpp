@@ -1,21 +1,57 @@
 #include "os/workers.h"
 
+#include <pthread.h>
 #include <sched.h>
 #include <sys/eventfd.h>
 
 #include <algorithm>
 
 #include "base/check.h"
+#include "os/cores.h"
 #include "os/scheduling.h"
 #include "os/start_thread.h"
 
 namespace keyspan::os {
 
+namespace {
+
+size_t thread_limit = SIZE_MAX;
+
+// While it lasts, new threads get a fraction of the usual stack. Strict overcommit and rlimits count all of a
+// stack, and a large machine has many workers.
+class SmallStacks {
+ public:
+  SmallStacks() {
+    constexpr size_t kLeast = size_t{1} << 20;
+    pthread_getattr_default_np(&attributes_);
+    pthread_attr_getstacksize(&attributes_, &usual_);
+    set(std::max(usual_ / 8, kLeast));
+  }
+  SmallStacks(const SmallStacks&) = delete;
+  ~SmallStacks() {
+    set(usual_);
+    pthread_attr_destroy(&attributes_);
+  }
+
+ private:
+  void set(size_t size) {
+    pthread_attr_setstacksize(&attributes_, size);
+    pthread_setattr_default_np(&attributes_);
+  }
+
+  pthread_attr_t attributes_{};
+  size_t usual_ = 0;
+};
+
+}  // namespace
+
+// Half of a few cores, and a quarter of the others. A thread starts only when those before it are busy.
 size_t Workers::worthwhile() {
-  constexpr int kMost = 4;
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? std::min(CPU_COUNT(&cores) / 2, kMost) : kMost;
+  const size_t cores = usable_cores();
+  return std::min({cores / 2, 2 + cores / 4, thread_limit});
 }
+
+void Workers::limit(size_t most_threads) { thread_limit = most_threads; }
 
 Workers::Workers(EventLoop& loop, size_t most_threads)
     : loop_(loop),
@@ -42,15 +78,17 @@ void Workers::run(std::function<void()> work, std::function<void()> done) {
       serve();
     };
     try {
+      const SmallStacks small;
       threads_.push_back(start_thread([&] { return std::thread(body); }));
     } catch (const std::system_error&) {
       if (threads_.empty()) return do_job({std::move(work), std::move(done)});
     }
   }
+  const bool may_linger = loop_.may_workers_linger();
   {
     const std::lock_guard lock(mutex_);
     waiting_.push_back({std::move(work), std::move(done)});
-    may_linger_ = loop_.polling();
+    may_linger_ = may_linger;
     if (lingering_.exchange(false)) return;
   }
   changed_.notify_one();
@@ -85,7 +123,14 @@ void Workers::do_job(Job job) {
     const std::lock_guard lock(mutex_);
     finished_.push_back(std::move(job));
   }
+  job_ended_.notify_one();
   eventfd_write(bell_.get(), 1);
+}
+
+void Workers::await_work() {
+  if (unfinished_ == 0) return;
+  std::unique_lock lock(mutex_);
+  job_ended_.wait(lock, [this] { return finished_.size() == unfinished_; });
 }
 
 void Workers::finish_jobs() {

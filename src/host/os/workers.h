@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <condition_variable>
 #include <deque>
@@ -19,6 +20,11 @@ class Workers {
   // A fair share of this machine for page traffic: none on a single core, where a hand-over only costs.
   static size_t worthwhile();
 
+  static size_t one_if_allowed() { return std::min<size_t>(worthwhile(), 1); }
+
+  // Caps those, for the pools that are made later.
+  static void limit(size_t most_threads);
+
   Workers(EventLoop& loop, size_t most_threads);
 
   // Waits for the work that has begun, and drops the rest.
@@ -37,6 +43,12 @@ class Workers {
   // given, and must not throw. If no thread can be started, the caller does it.
   void run(std::function<void()> work, std::function<void()> done);
 
+  // Returns once all the work has ended. It calls no `done`.
+  void await_work();
+
+  // Calls `done` for the work that has ended, which the loop would do in its next turn.
+  void finish_jobs();
+
  private:
   static constexpr size_t kLongJob = size_t{512} << 10;
   static constexpr Duration kLinger = 300us;
@@ -49,7 +61,6 @@ class Workers {
   void serve();
   void linger(std::unique_lock<std::mutex>& lock);
   void do_job(Job job);
-  void finish_jobs();
 
   EventLoop& loop_;
   const size_t most_threads_;
@@ -60,6 +71,7 @@ class Workers {
 
   std::mutex mutex_;  // guards the members below
   std::condition_variable changed_;
+  std::condition_variable job_ended_;
   std::deque<Job> waiting_;
   std::vector<Job> finished_;
   bool stopping_ = false;

@@ -6,6 +6,7 @@
 #include "os/event_loop.h"
 #include "pager/futex/wake.h"
 #include "pages/memory.h"
+#include "programs/call_stats.h"
 #include "programs/waits.h"
 
 namespace keyspan::pages {
@@ -63,6 +64,9 @@ class Pager {
   // As programs::Server's, for faults.
   void observe_waits(programs::WaitObserver* observer);
   void visit_threads(programs::WaitVisitor visit);
+
+  // How long threads have waited for their faults, whether by a miss, a visit or a page that was here.
+  const programs::Histogram& fault_times() const;
 
   // The threads that sleep on a futex in a segment now.
   void visit_sleepers(programs::SleeperVisitor visit);

@@ -28,6 +28,15 @@ PageRange RangeSet::erase(PageRange range) {
   return overlap(range, {first, end - first});
 }
 
+PageRange RangeSet::hull(PageRange range) const {
+  auto run = runs_.upper_bound(range.first);
+  if (run == runs_.end()) return {};
+  const PageIndex first = run->second;
+  PageIndex end = first;
+  for (; run != runs_.end() && run->second < range.end(); ++run) end = run->first;
+  return overlap(range, {first, end - first});
+}
+
 std::optional<PageIndex> RangeSet::next(PageIndex page) const {
   const auto run = runs_.upper_bound(page);
   if (run == runs_.end()) return std::nullopt;

@@ -25,6 +25,9 @@ class RangeSet {
   // Returns the smallest range that holds all the pages removed.
   pages::PageRange erase(pages::PageRange range);
 
+  // What erase() would return.
+  pages::PageRange hull(pages::PageRange range) const;
+
   // The first member that is not below `page`.
   std::optional<pages::PageIndex> next(pages::PageIndex page) const;
 

@@ -15,6 +15,7 @@ struct Wiring {
   WakeRouter route_wake;
   Pager::RevivalRouter route_revival;
   programs::WaitObserver* waits = nullptr;  // only during a profile
+  programs::Histogram fault_times;
 
   bool programs_are_killed = false;  // in this incarnation
 

@@ -15,8 +15,8 @@ bool Profiler::record(uint32_t asker, Duration length, Done done) {
   if (std::ranges::count(open_, asker, asker_of) >= kMostPerUser) return false;
   const Time now = loop_.clock().now();
   look_at_locks(now);
-  open_.push_back(
-      {{asker, now, directory_, stacks_}, now + std::min(length, kLongestWindow), std::move(done)});
+  length = std::min(length, kLongestWindow);
+  open_.push_back({{asker, now, length, directory_, stacks_}, now + length, std::move(done)});
   add_threads(open_.back().recording, now);
   observe(true);
   return true;
@@ -59,7 +59,10 @@ void Profiler::look_at_locks(Time now) {
 
 void Profiler::on_wait_end(const programs::Wait& wait) {
   const Time now = loop_.clock().now();
-  for (Open& open : open_) open.recording.add(wait, now);
+  if (wait.cause == Cause::Take || wait.cause == Cause::Post || wait.cause == Cause::Send ||
+      wait.cause == Cause::Receive)
+    call_cost_.learn(now - wait.since);
+  for (Open& open : open_) open.recording.add(wait, now, call_cost_.of(now - wait.since));
 }
 
 bool Profiler::poll() {

@@ -50,6 +50,7 @@ class Profiler final : programs::WaitObserver, os::Task {
   pager::Pager& pager_;
   const Directory directory_;
   StackReader stacks_;
+  CallCost call_cost_;
   std::list<Open> open_;
   absl::flat_hash_map<std::pair<pid_t, int32_t>, Sleep> sleeps_;  // at the last look, by host pid and tid
   Time last_look_;

@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "os/proc.h"
+#include "x86/lookahead/guard_mark.h"
 
 namespace keyspan::profile {
 namespace {
@@ -67,13 +68,33 @@ programs::CallSite site_of_sleeper(pid_t thread) {
           .sp = std::strtoull(fields[fields.size() - 2].c_str(), nullptr, 16)};
 }
 
+// The program's own handler, if the kernel knows only the shim's guard for it.
+uint64_t behind_guard(uint64_t handler, const os::Fd& memory) {
+  struct [[gnu::packed]] {
+    char nop[3];
+    uint32_t mark;
+    char load[3];
+    int32_t distance;
+  } guard{};
+  if (pread(memory.get(), &guard, sizeof guard, static_cast<off_t>(handler)) == sizeof guard &&
+      guard.mark == x86::ahead::kGuardMark)
+    std::ignore = pread(memory.get(), &handler, sizeof handler,
+                        static_cast<off_t>(handler + sizeof guard + guard.distance));
+  return handler;
+}
+
 // Any of this may wait for the program.
-std::optional<Reading> read_thread(pid_t thread, uint32_t asker, programs::CallSite top, bool with_code) {
+std::optional<Reading> read_thread(const programs::Wait& wait, pid_t thread, uint32_t asker, bool with_code) {
   // The file is root's if the process has gained privileges, or has asked not to be examined.
   const os::Fd memory = os::open_proc(thread, "mem");
   struct stat status{};
   if (fstat(memory.get(), &status) != 0 || (asker != 0 && status.st_uid != asker)) return std::nullopt;
-  Reading reading{top.pc != 0 ? top : site_of_sleeper(thread), std::vector<uint64_t>(kStackWords)};
+  Reading reading{wait.site, std::vector<uint64_t>(kStackWords)};
+  if (wait.cause == Cause::Handler) {
+    reading.top = {.pc = behind_guard(wait.code, memory)};
+  } else if (reading.top.pc == 0) {
+    reading.top = site_of_sleeper(thread);
+  }
   if (reading.top.pc == 0) return std::nullopt;
   const ssize_t size = pread(memory.get(), reading.words.data(), kStackWords * sizeof(uint64_t),
                              static_cast<off_t>(reading.top.sp));
@@ -94,6 +115,7 @@ Stack without_data(const Reading& reading, const CodeMap& code) {
   };
   Stack stack{reading.top};
   if (!is_frame(stack.top.bp)) stack.top.bp = 0;
+  if (stack.top.sp == 0 && !is_code(stack.top.pc)) stack.top.pc = 0;  // a false guard could point at data
   for (size_t i = 0; i < reading.words.size() && stack.words.size() < kMostWordsKept; ++i) {
     const uint64_t word = reading.words[i];
     if (is_code(word) || is_frame(word)) stack.words[i * sizeof(uint64_t)] = word;
@@ -109,8 +131,8 @@ std::optional<Stack> StackReader::read(const programs::Wait& wait, pid_t host_ti
   // In a pid namespace of its own making, a thread can have the id of another user's.
   if (paid_until_ > start + kBurst * kTimeShare || tgkill(wait.host_pid, host_tid, 0) != 0)
     return std::nullopt;
-  const auto call = [host_tid, asker, top = wait.site, with_code = code.modules.empty()] {
-    return read_thread(host_tid, asker, top, with_code);
+  const auto call = [host_tid, asker, wait, with_code = code.modules.empty()] {
+    return read_thread(wait, host_tid, asker, with_code);
   };
   std::optional<Reading> reading = callers_[wait.host_pid](call).value_or(std::nullopt);
   std::optional<Stack> stack;

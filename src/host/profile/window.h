@@ -18,9 +18,24 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CallSite, pc, sp, bp)
 namespace keyspan::profile {
 
 using programs::Cause;
+using programs::Need;
+using programs::Obstacle;
 
 inline constexpr size_t kCauses = static_cast<size_t>(Cause::OtherCall) + 1;
 inline constexpr Duration kLongestWindow = 1s;
+
+// Threads' microseconds in each of a window's equal slices. Empty if there are none.
+using Timeline = std::vector<uint32_t>;
+inline constexpr size_t kSlices = 32;
+
+// Why a fault waited.
+struct Reason {
+  Need need = Need::None;
+  Obstacle obstacle = Obstacle::None;
+
+  auto operator<=>(const Reason&) const = default;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Reason, need, obstacle)
 
 // The start of an ELF file holds its headers and its build id, and a process maps it unchanged.
 inline constexpr size_t kFingerprintBytes = 1024;
@@ -50,7 +65,8 @@ struct Stack {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stack, top, words)
 
-// The waits of a process that have one cause and one object, and for calls the same semaphore or type.
+// The waits of a process that have one cause and one object, and the same reason, semaphore or type.
+// A thread is *stalled* while it waits for Keyspan, and *asleep* while it waits for another thread.
 struct Tally {
   Cause cause = Cause::None;
   int32_t object = 0;
@@ -58,17 +74,23 @@ struct Tally {
   int64_t most = 0;
   uint64_t count = 0;
   double seconds = 0;
+  double asleep = 0;  // of those
+  Timeline stalled;   // the rest
+  Reason reason;
+  uint64_t code = 0;  // the obstacle's address
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, cause, object, least, most, count, seconds)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, cause, object, least, most, count, seconds, asleep, stalled, reason,
+                                   code)
 
 struct Sample {
   Cause cause = Cause::None;
   int32_t object = 0;
-  int64_t page = -1;  // only if threads keep waiting for it
-  Stack stack;
+  int64_t page = -1;   // only if threads keep waiting for it
+  Stack stack;         // of a handler, only its address
   double seconds = 0;  // that it stands for
+  Reason reason;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sample, cause, object, page, stack, seconds)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sample, cause, object, page, stack, seconds, reason)
 
 // The faults of a process at one byte of a page that the node keeps waiting for.
 struct Touch {
@@ -103,9 +125,14 @@ struct Process {
   std::vector<Sample> samples;
   std::vector<Module> modules;
   std::vector<Rewrite> rewrites;
+  double first = 0;  // when it was seen, in seconds from the window's start
+  double last = 0;
+  double processor = -1;  // seconds that it used meanwhile, unless it has ended
+  Timeline own;           // in no wait
+  Timeline stalled;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Process, pid, uid, command, space, seconds, waiting, tallies, touches,
-                                   samples, modules, rewrites)
+                                   samples, modules, rewrites, first, last, processor, own, stalled)
 
 using Window = std::vector<Process>;
 

@@ -4,6 +4,7 @@
 
 #include "abi/slot.h"
 #include "base/bytes.h"
+#include "fuse/answerer.h"
 #include "fuse/mount.h"
 #include "os/bounded_call.h"
 
@@ -47,6 +48,9 @@ class CallFile final : fuse::Mount, fuse::File {
   void answer(const Ioctl& ioctl, int64_t result, Bytes data = {});
   void answer(const Ioctl& ioctl, const Outcome& outcome);
 
+  // Returns once the kernel has those answers.
+  void await_answers() { answerer_.await_answers(); }
+
   // Fails it with EINTR if a handler runs. Otherwise the kernel makes it again.
   void restart(const Ioctl& ioctl);
 
@@ -59,13 +63,15 @@ class CallFile final : fuse::Mount, fuse::File {
  private:
   void on_ioctl(fuse::Request request, const fuse_ioctl_in& ioctl) override;
   void on_interrupt(fuse::RequestId request) override;
-  void end(const Ioctl& ioctl, int32_t returned, std::span<const std::byte> output = {});
+  void end(const Ioctl& ioctl, int32_t returned);
+  void end_soon(const Ioctl& ioctl, int32_t returned, std::span<const std::byte> output);
 
   Listener& listener_;
   const os::Fd opened_;
   absl::flat_hash_map<fuse::RequestId, pid_t> held_;
   absl::flat_hash_map<uint32_t, os::BoundedCaller> senders_;  // by user
   bool aborted_ = false;
+  fuse::Answerer answerer_;
 };
 
 }  // namespace keyspan::programs

@@ -10,9 +10,11 @@
 #include "base/slice.h"
 #include "os/pidfd.h"
 #include "os/proc.h"
+#include "programs/disturbance.h"
 #include "programs/request.h"
 #include "programs/user_namespace.h"
 #include "sysv/objects/permissions.h"
+#include "sysv/overcommit.h"
 #include "sysv/rules.h"
 
 namespace keyspan::programs {
@@ -47,7 +49,11 @@ Dispatcher::Dispatcher(os::EventLoop& loop, sysv::Caller& caller, Lives& lives, 
       call_file_(loop, *this),
       node_proc_(node_proc),
       greet_newcomers_(std::move(greet_newcomers)),
-      copier_(loop) {}
+      copier_(loop) {
+  caller_.observe_saves([self = std::weak_ptr(self_)](sysv::CallId id) {
+    if (const auto dispatcher = self.lock()) (*dispatcher)->on_save_end(id);
+  });
+}
 
 Thread* Dispatcher::seat(Process& process, pid_t host_tid, int32_t tid, Rights rights, Intent intent) {
   dismiss({process.id, host_tid});
@@ -55,6 +61,7 @@ Thread* Dispatcher::seat(Process& process, pid_t host_tid, int32_t tid, Rights r
   Thread* thread =
       thread_table_.add(process, host_tid, tid, std::move(rights), call_limits(limits_of_(process.space)));
   if (thread == nullptr) return nullptr;
+  admit(*thread);
   thread->slot->announce(intent);
   precedence_.note(*thread, clock_.now());
   return thread;
@@ -70,12 +77,12 @@ void Dispatcher::set_limits(std::function<Limits(sysv::KeySpaceId)> limits_of) {
 void Dispatcher::dismiss(const Key& key) {
   Thread* thread = thread_table_.find(key);
   if (thread == nullptr) return;
-  const sysv::CallId call = thread->call ? thread->call->id : 0;
   if (thread->call && thread->call->ioctl) call_file_.abort(*thread->call->ioctl);
   forget_call(*thread);
+  held_calls_.dismiss(*thread->held);
   precedence_.end(*thread);
+  key_display_.forget(*thread);
   thread_table_.remove(key);
-  if (call != 0) caller_.withdraw(call);
 }
 
 void Dispatcher::dismiss_all(ProcessId process) {
@@ -101,15 +108,14 @@ void Dispatcher::return_call_files() {
 }
 
 void Dispatcher::sweep(size_t count) {
-  const Time now = clock_.now();
   call_file_.catch_up();
-  swept_at_ = now;
   return_call_files();
   give_up_sleep_checks();
-  review_parked();
+  key_display_.sweep();
+  held_calls_.review_parked();
   for (count = std::min(count, thread_table_.size()); count > 0; --count) {
     if (Thread* thread = sweep_one()) {
-      review_thawed(*thread);
+      held_calls_.sweep(*thread->held);
       review(*thread);
     }
   }
@@ -127,16 +133,16 @@ bool Dispatcher::has_arrival(const Thread& thread) {
 
 bool Dispatcher::poll() {
   copier_.poll();
-  if (arrivals_.empty() && woken_.empty()) return false;
+  if (arrivals_.empty() && !has_woken()) return false;
   const Time now = clock_.now();
-  const bool worked = has_new_arrivals_ || !woken_.empty();
+  const bool worked = has_new_arrivals_ || has_woken();
   take_arrivals(now);
   review_woken();
   return worked;
 }
 
 Time Dispatcher::prepare_to_sleep() {
-  if (has_new_arrivals_ || !woken_.empty()) return Time::min();
+  if (has_new_arrivals_ || has_woken()) return Time::min();
   return arrivals_.empty() ? kNever : loop_.turn_time() + kHoldStep;
 }
 
@@ -206,8 +212,7 @@ void Dispatcher::start(Thread& thread, const Ioctl& ioctl, Time now) {
   // Only now is it sure to have a list.
   if (std::exchange(thread.is_new, false))
     thread.has_undo_list = proc::has_own_undo_list(thread.process.host_pid, thread.host_tid);
-  thread.call = Thread::Call{
-      .serial = ++last_serial_, .op = frame.op, .start = now, .ioctl = ioctl, .handled = frame.handled != 0};
+  thread.call = Thread::Call{.serial = ++last_serial_, .op = frame.op, .start = now, .ioctl = ioctl};
   if (ioctl.interrupted) note_interrupt(thread);
   if (names_object(frame.op)) {
     precedence_.end(thread);
@@ -216,13 +221,8 @@ void Dispatcher::start(Thread& thread, const Ioctl& ioctl, Time now) {
   switch (frame.op) {
     case Op::Announce:
       return finish(thread, 0);
-    case Op::Detached:
-      return caller_.when_settled([done = finish_later(thread)] { done(0); });
     case Op::Pager:
       return ask_pager(thread);
-    case Op::Measure:
-    case Op::Fetch:
-      return give_overflow(thread, frame);
     case Op::Signalled:
       if (frame.number != 0) return finish(thread, catches(thread.process, frame.id, frame.number) ? 1 : 0);
       return settle_signalled(frame.id, &thread, [done = finish_later(thread)] { done(0); });
@@ -282,17 +282,6 @@ void Dispatcher::ask_pager(Thread& thread) {
   ask_pager_(thread.subject.credentials.uid, request, finish_later(thread));
 }
 
-void Dispatcher::give_overflow(Thread& thread, const Frame& frame) {
-  const auto overflow = std::ranges::find(thread.overflows, frame.id, &Thread::Overflow::ticket);
-  if (overflow == thread.overflows.end()) return finish(thread, -EINVAL);
-  const Ioctl ioctl = *thread.call->ioctl;
-  forget_call(thread);
-  const sysv::Result& result = overflow->result;
-  if (frame.op == Op::Measure) return call_file_.answer(ioctl, Outcome{result.value, result.data.size()});
-  call_file_.answer(ioctl, 0, result.data.Subcord(frame.size, ioctl.room));
-  if (frame.size == 0) thread.overflows.erase(overflow);
-}
-
 void Dispatcher::forward(Thread& thread, const Frame& frame) {
   std::optional<sysv::Request> request =
       to_request(frame, {thread.slot->data(), thread.limits.capacity}, thread.limits);
@@ -303,11 +292,19 @@ void Dispatcher::forward(Thread& thread, const Frame& frame) {
                      "kept by process");
     return finish(thread, -EINVAL);
   }
-  // The call may have lain unread for long, and what it would take may be younger than its signal.
-  if (thread.call->woken && must_yield_to_signal(thread)) return finish(thread, kHandleFirst);
   thread.subject.undo = thread.process.undo;
   if (frame.op == Op::Shmctl && frame.flags == SHM_LOCK) {
     thread.subject.credentials.may_lock_memory = proc::may_lock_memory(thread.process.host_pid);
+  }
+  if (auto* get = std::get_if<sysv::Get>(&*request); get != nullptr && frame.op == Op::Shmget) {
+    get->flags &= ~sysv::kExceedsMemory;
+    if (exceeds_memory_ && exceeds_memory_(get->size)) get->flags |= sysv::kExceedsMemory;
+  }
+  std::optional<sysv::Subject> spaceless;
+  if (auto* memo = std::get_if<sysv::Memo>(&*request); memo != nullptr && frame.flags != 0) {
+    spaceless = thread.subject;
+    spaceless->credentials.space = UINT64_MAX - thread.subject.credentials.uid;  // no key space has that id
+    memo->expendable = 1;  // no removal of a space would ever free it
   }
   Thread::Call& call = *thread.call;
   if (auto* control = std::get_if<sysv::Control>(&*request);
@@ -319,11 +316,13 @@ void Dispatcher::forward(Thread& thread, const Frame& frame) {
     operate->timeout = std::min(Duration(frame.timeout), kLongestTimeout);
   call.target = sysv::target_of(*request);
   thread.uses_objects = true;
-  call.inert = !may_sleep(frame.op) && !sysv::needs_live_thread(*request);
-  call.id = caller_.call(thread.subject, std::move(*request), *this, thread.stamp.alarm(call.start));
-  calls_[call.id] = &thread;
-  if (frame.op == Op::Msgrcv && frame.number != 0) into_segments_[call.id] = frame.id;
-  if (call.handled) interrupt(thread, Disturbance::Handler);
+  call.inert = false;
+  const uint64_t hits = caller_.keys().hits();
+  const sysv::CallId id =
+      held_calls_.start(*thread.held, spaceless ? *spaceless : thread.subject, std::move(*request),
+                        {frame.handled != 0, call.woken_at != kNever}, thread.stamp.alarm(call.start));
+  if (id != 0) call.id = id;  // or else the call is over
+  if (caller_.keys().hits() != hits) key_display_.on_hit(thread);
 }
 
 Signal Dispatcher::signal_of(const Thread& thread, const Frame& frame) {
@@ -370,41 +369,19 @@ std::function<void(int)> Dispatcher::finish_later(const Thread& thread, int64_t 
   };
 }
 
-void Dispatcher::on_result(sysv::CallId call, sysv::Result result) {
-  std::shared_ptr<void> transit = begin_transit(call, result);
-  const auto found = calls_.find(call);
-  if (found == calls_.end()) return;
-  Thread& thread = *found->second;
-  stats_[thread.subject.credentials.uid][static_cast<size_t>(thread.call->op)].add(clock_.now() -
-                                                                                   thread.call->start);
-  if (thread.call->maps_ids) result.data = with_own_ids(thread.host_tid, result.data);
-  if (result.value == -EINTR && thread.call->has_lost_page) result.value = -EFAULT;
-  if (result.value == -EINTR) return end_interrupted(thread, !result.restarts);
-  thread.call->transit = std::move(transit);
-  if (thread.call->ioctl) return finish(thread, std::move(result));
-  thread.unclaimed = {thread.call->digest, std::move(result), thread.call->transit};
-  forget_call(thread);
-}
-
-void Dispatcher::on_deadline(sysv::CallId call, Time deadline) {
-  if (const auto found = calls_.find(call); found != calls_.end()) found->second->call->deadline = deadline;
-}
-
 void Dispatcher::forget_call(Thread& thread) {
   if (!thread.call) return;
   if (waits_ != nullptr && thread.uses_objects) waits_->on_wait_end(wait_of(thread, false));
-  calls_.erase(thread.call->id);
-  thread.slot->parked.store(thread.unclaimed ? 1 : 0, std::memory_order_relaxed);
-  const auto awaited = std::move(thread.call->awaited);  // may finish another thread's call
+  thread.slot->parked.store(thread.held->has_unclaimed_result() ? 1 : 0, std::memory_order_relaxed);
   thread.call.reset();
 }
 
 void Dispatcher::finish(Thread& thread, sysv::Result result) {
   const Ioctl ioctl = *thread.call->ioctl;
   const bool is_outcome = gives_outcome(thread.call->op) && result.value >= 0;
-  if (thread.call->transit || (!is_outcome && result.data.size() > ioctl.room))
+  if (thread.call->delivery.transit || (!is_outcome && result.data.size() > ioctl.room))
     return write_output(thread, std::move(result));
-  const Time undisturbed_until = thread.call->woken ? thread.call->woken_at : clock_.now();
+  const Time undisturbed_until = std::min(thread.call->woken_at, clock_.now());
   thread.slot->head_start = (undisturbed_until - thread.call->start).count();
   thread.slot->ticket.store(0, std::memory_order_relaxed);
   forget_call(thread);

@@ -2,16 +2,18 @@
 
 #include <deque>
 
+#include "programs/key_display.h"
 #include "programs/lives.h"
 #include "programs/output_copier.h"
 #include "programs/precedence.h"
 #include "programs/thread_table.h"
+#include "sysv/held/held_calls.h"
 
 namespace keyspan::programs {
 
-// Takes the calls in the threads' slots to the Caller, and hands back the results. The kernel holds each
-// thread meanwhile, so nobody can see it end, stop or run a handler until its call is settled.
-class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile::Listener {
+// Takes up the calls in the threads' slots, and hands back the results. It passes those of System V to
+// sysv::HeldCalls. The kernel holds each thread meanwhile.
+class Dispatcher final : public ProcessObserver, CallFile::Listener {
  public:
   Dispatcher(os::EventLoop& loop, sysv::Caller& caller, Lives& lives, const Limits& limits, int node_proc,
              std::function<bool()> greet_newcomers);
@@ -41,19 +43,23 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   // For a thread that has shown state S: whether it would on Linux. If it is in a call, that asks the home.
   void check_sleep(int32_t tid, std::function<void(bool asleep)> done);
 
-  void set_frozen(bool frozen);
-  void set_freeze_probe(std::function<bool()> probe) { freeze_probe_ = std::move(probe); }
+  void set_frozen(bool frozen) { held_calls_.set_frozen(frozen); }
+  void set_freeze_probe(std::function<bool()> probe) { held_calls_.set_freeze_probe(std::move(probe)); }
   void set_device_finder(DeviceFinder finder) { find_device_ = std::move(finder); }
   void set_unlister(Unlister unlister) { unlist_ = std::move(unlister); }
+  void set_size_check(SizeCheck check) { exceeds_memory_ = std::move(check); }
   void set_file_finder(FileFinder finder) { find_file_ = std::move(finder); }
   void set_signal_router(SignalRouter router) { route_signal_ = std::move(router); }
-  void set_pager(PagerCall pager, BufferKeeper keeper) {
+  void set_pager(PagerCall pager, BufferKeeper keeper, PlainCheck is_plain) {
+    is_plain_ = std::move(is_plain);
     ask_pager_ = std::move(pager);
     keep_buffer_ = std::move(keeper);
+    if (keep_buffer_) held_calls_.set_fetches_buffers();
   }
   void set_gate(CallGate gate) { gate_ = std::move(gate); }
   const UsersCallStats& stats() const { return stats_; }
-  void observe_waits(WaitObserver* observer);
+  SpaceTimes& space_times() { return space_times_; }
+  void observe_waits(WaitObserver* observer) { waits_ = observer; }
   void visit_threads(WaitVisitor visit) const;
 
   void on_exec(ProcessId process) override { dismiss_all(process); }
@@ -67,46 +73,24 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
     std::function<void(bool)> done;
   };
 
-  // How long after a thaw the freezer's interrupts may still come.
-  static constexpr Duration kThawTime = 2s;
+  void on_save_end(sysv::CallId id);  // in waits.cpp
+
+  // In dispatcher_held.cpp.
+  class Held;
+  void admit(Thread& thread);
+  Thread* find_caller(sysv::CallId call) const;
+  bool rejoin(Thread& thread, const Ioctl& ioctl);
 
   // In dispatcher_interrupts.cpp.
   void on_interrupt(pid_t host_tid) override;
-  bool is_running(sysv::CallId call) override;
-  bool can_claim(sysv::CallId call) override;
-  std::optional<Duration> halted_for(sysv::CallId id) override;
-  bool is_node_frozen() const { return frozen_until_ == kNever || (freeze_probe_ && freeze_probe_()); }
-  Disturbance disturbance_of(const Thread& thread) const;
   void note_interrupt(Thread& thread);
+  bool has_woken() const { return !woken_.empty() || held_calls_.has_woken(); }
   void review_woken();
-  void review_thawed(Thread& thread);
   void review(Thread& thread);
-  void interrupt(Thread& thread, Disturbance why);
-  void restart(Thread& thread);
-  bool must_yield_to_signal(Thread& thread);
-  void end_interrupted(Thread& thread, bool has_slept);
 
-  // In dispatcher_parking.cpp.
-  void park(Thread& thread);
-  bool rejoin(Thread& thread, const Ioctl& ioctl);
-  void unpark(Thread& thread, const Ioctl& ioctl);
-  size_t digest_of(const Thread& thread) const;
-  void review_parked();
-  void review_parked(Thread& thread);
-  void review_parked(sysv::CallId call) override;
-  bool has_strayed(Thread& thread);
-  void withdraw(Thread& thread, Disturbance why);
+  void write_output(Thread& thread, sysv::Result result);  // in dispatcher_outputs.cpp
+  void give_up_sleep_checks();                             // in dispatcher_states.cpp
 
-  // In dispatcher_outputs.cpp.
-  bool can_store(sysv::CallId id, size_t bytes, bool assured) override;
-  void on_lapse(sysv::CallId id) override;
-  std::shared_ptr<void> begin_transit(sysv::CallId receive, const sysv::Result& result);
-  void write_output(Thread& thread, sysv::Result result);
-
-  void give_up_sleep_checks();  // in dispatcher_states.cpp
-
-  void on_result(sysv::CallId call, sysv::Result result) override;
-  void on_deadline(sysv::CallId call, Time deadline) override;
   void on_call(const Ioctl& ioctl) override;
 
   void dismiss(const Key& key);
@@ -122,7 +106,6 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   void find_file(Thread& thread, const Frame& frame);
   void unlist(Thread& thread, const Frame& frame);
   void ask_pager(Thread& thread);
-  void give_overflow(Thread& thread, const Frame& frame);
   void forward(Thread& thread, const Frame& frame);
   static Signal signal_of(const Thread& thread, const Frame& frame);
   void send_signal(Thread& thread, const Frame& frame);
@@ -145,24 +128,24 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, CallFile:
   DeviceFinder find_device_;
   FileFinder find_file_;
   Unlister unlist_;
+  SizeCheck exceeds_memory_;
   PagerCall ask_pager_;
   BufferKeeper keep_buffer_;
+  PlainCheck is_plain_;
   CallGate gate_;
 
   ThreadTable thread_table_;
-  absl::flat_hash_map<sysv::CallId, Thread*> calls_;
-  absl::flat_hash_map<sysv::CallId, int32_t> into_segments_;  // open receives, and their queues
-  std::vector<Ioctl> arrivals_;                               // not yet started, in the kernel's order
+  sysv::HeldCalls held_calls_{clock_, caller_};  // ends before the threads, whose calls then tell nobody
+  std::vector<Ioctl> arrivals_;                  // not yet started, in the kernel's order
   bool has_new_arrivals_ = false;
-  std::deque<pid_t> woken_;  // host tids of threads to review
+  std::deque<pid_t> woken_;  // host tids of threads whose calls the agent serves itself
   Precedence precedence_;
+  KeyDisplay key_display_{clock_, caller_.keys()};
   absl::btree_map<uint64_t, SleepCheck> sleep_checks_;
   OutputCopier copier_;
   uint64_t last_serial_ = 0;
-  std::function<bool()> freeze_probe_;
-  Time frozen_until_;
-  Time swept_at_;  // every earlier interrupt has been read
   UsersCallStats stats_;
+  SpaceTimes space_times_;
   WaitObserver* waits_ = nullptr;
   std::shared_ptr<Dispatcher*> self_ =
       std::make_shared<Dispatcher*>(this);  // for callbacks that may outlive it

@@ -25,6 +25,7 @@ bool may_block(Slot& slot, Op op, const CallLimits& limits) {
 }  // namespace
 
 void Dispatcher::check_sleep(int32_t tid, std::function<void(bool)> done) {
+  call_file_.await_answers();
   // A thread that waits for its slot looks like any other at a socket, until it has been answered.
   for (int looks = 1;; ++looks) {
     if (!proc::sleeps_by_itself(node_proc_, tid) || looks == kMostLooks) return done(false);
@@ -42,8 +43,8 @@ void Dispatcher::check_sleep(int32_t tid, std::function<void(bool)> done) {
     const auto dispatcher = self.lock();
     if (!dispatcher) return;
     if (auto open = (*dispatcher)->sleep_checks_.extract(check)) {
-      const auto found = (*dispatcher)->calls_.find(call);
-      open.mapped().done(asleep && found != (*dispatcher)->calls_.end() && !found->second->call->interrupted);
+      const sysv::HeldThread* held = (*dispatcher)->held_calls_.find(call);
+      open.mapped().done(asleep && held != nullptr && !held->call()->is_ending());
     }
   });
 }

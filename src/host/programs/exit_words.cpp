@@ -12,8 +12,8 @@
 namespace keyspan::programs {
 namespace {
 
-constexpr char kName[] = "keyspan-exit";
-constexpr uint32_t kPageSize = 4096;
+constexpr char kExitFileName[] = "keyspan-exit";
+constexpr uint32_t kWordPageSize = 4096;
 
 // Nothing tells of other threads' ends. Most take microseconds, but one in a call can take as long as a cut.
 constexpr Duration kShortestWait = 100us;
@@ -27,10 +27,10 @@ constexpr size_t kMostSpent = 1 << 16;
 
 ExitWords::ExitWords(os::EventLoop& loop, Lives& lives, const std::filesystem::path& run_dir)
     : Mount(loop),
-      File(*this, kName, FOPEN_NOFLUSH),
+      File(*this, kExitFileName, FOPEN_NOFLUSH),
       loop_(loop),
       lives_(lives),
-      opened_(open(kName, O_RDONLY)),
+      opened_(open(kExitFileName, O_RDONLY)),
       marks_(run_dir / kUndoMarks) {
   std::filesystem::remove_all(marks_);
   std::filesystem::create_directory(marks_);
@@ -38,7 +38,7 @@ ExitWords::ExitWords(os::EventLoop& loop, Lives& lives, const std::filesystem::p
 }
 
 void ExitWords::on_read(fuse::Request request, uint64_t offset, uint32_t size) {
-  if (size != kPageSize) return fail(request.id, EINVAL);
+  if (size != kWordPageSize) return fail(request.id, EINVAL);
   const std::optional<proc::Status> status = proc::status(request.thread);
   const Process* process = status ? lives_.find_by_pid(status->pid) : nullptr;
   if (has_let_go_ || process == nullptr || process->host_pid != status->host_pid) return answer(request);
@@ -126,7 +126,7 @@ void ExitWords::let_go() {
 
 // A short answer would mean the file's end.
 void ExitWords::answer(fuse::Request request) {
-  static constexpr std::array<std::byte, kPageSize> kZeros{};
+  static constexpr std::array<std::byte, kWordPageSize> kZeros{};
   answer_read(request.id, kZeros);
 }
 

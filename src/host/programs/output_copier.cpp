@@ -55,7 +55,12 @@ OutputCopier::Transfer OutputCopier::fetch(pid_t host_tid, uintptr_t address, si
       process_vm_writev(host_tid, &unreadable, 1, &part, 1, 0);  // takes the page before it fails
       return process_vm_readv(host_tid, &scratch, 1, &part, 1, 0) > 0 || errno != EFAULT;
     };
-    return for_each_page(address, size, fetch_page) || !is_writable(host_tid, address, address + size);
+    if (for_each_page(address, size, fetch_page)) return true;
+    if (is_writable(host_tid, address, address + size)) return false;
+    // Unlike a transfer, a read of this file makes a MAP_GROWSDOWN mapping grow.
+    char byte = 0;
+    std::ignore = pread(os::open_proc(host_tid, "mem").get(), &byte, 1, static_cast<off_t>(address));
+    return true;
   };
 }
 

@@ -25,8 +25,8 @@ class OutputCopier {
 
   static Transfer write(pid_t host_tid, uintptr_t address, Bytes data);
 
-  // Brings a buffer's pages to the node, writable and unchanged. It fails if one is lost, but not for a bad
-  // pointer. It pauses first.
+  // Brings a buffer's pages to the node, writable and unchanged. It fails if one is lost or only its own
+  // process can write it, but not for a bad pointer. It pauses first.
   static Transfer fetch(pid_t host_tid, uintptr_t address, size_t size, Duration pause);
 
   explicit OutputCopier(os::EventLoop& loop) : pool_(loop) {}

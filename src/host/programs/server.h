@@ -14,6 +14,7 @@
 #include "os/event_loop.h"
 #include "programs/call_stats.h"
 #include "programs/exit_holds.h"
+#include "programs/space_times.h"
 #include "programs/waits.h"
 #include "sysv/client/caller.h"
 
@@ -113,6 +114,9 @@ using DeviceFinder = std::function<void(pid_t host_tid, const devices::Name&, ui
 using FileFinder = std::function<void(const sysv::Credentials& who, int32_t pid, const std::string& path,
                                       std::function<void(int error)> done)>;
 
+// Whether a new segment of this size needs SHM_NORESERVE.
+using SizeCheck = std::function<bool(uint64_t bytes)>;
+
 // As for Op::Unlist. Calls `done` with 0.
 using Unlister = std::function<void(uint32_t user, int32_t id, const std::string& name,
                                     std::function<void(int error)> done)>;
@@ -124,6 +128,9 @@ using PagerCall =
 // As pages::Cache::keep, for the part of a process's buffer that lies in writable attachments.
 using BufferKeeper =
     std::function<Sealer(ProcessId, pid_t host_pid, uint64_t address, size_t size, Duration patience)>;
+
+// Whether some of a process's memory is all private and anonymous, so that the agent can surely write it.
+using PlainCheck = std::function<bool(pid_t host_pid, uint64_t start, uint64_t end)>;
 
 // Whether a thread of a cgroup may now make a call that can announce its work. It is asked again until it
 // says so, with the same `turn`, which is 0 at first.
@@ -217,7 +224,8 @@ class Server {
   void set_device_finder(DeviceFinder finder);
   void set_file_finder(FileFinder finder);
   void set_unlister(Unlister unlister);
-  void set_pager(PagerCall pager, BufferKeeper keeper);
+  void set_size_check(SizeCheck check);
+  void set_pager(PagerCall pager, BufferKeeper keeper, PlainCheck is_plain);
   void set_gate(CallGate gate);
 
   // For programs that have been killed, and whose calls can no longer be settled.
@@ -240,6 +248,11 @@ class Server {
   // While the result lasts, a process may have this pid of another node's.
   std::shared_ptr<void> allow_pid(int32_t pid);
 
+  // While the result lasts, a forked child with this pid is on its way between two nodes.
+  enum class Move : uint8_t { None, Leaving, Arriving };
+  std::shared_ptr<void> note_move(int32_t pid, Move move);
+  Move move_of(int32_t pid) const;
+
   // Null for none, as there must be when the server is destroyed.
   void observe_waits(WaitObserver* observer);
 
@@ -248,6 +261,7 @@ class Server {
 
   // Of one user's calls, or of all.
   CallStats stats(std::optional<uint32_t> user = {}) const;
+  SpaceTimes& space_times();
   size_t process_count() const;
 
  private:

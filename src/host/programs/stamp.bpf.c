@@ -6,6 +6,7 @@
 #include <bpf/bpf_core_read.h>
 #include <bpf/bpf_helpers.h>
 
+#include "bpf/find_thread.bpf.h"
 #include "programs/stamp_call.h"
 
 char terms[] SEC("license") = "Dual MIT/GPL";
@@ -34,34 +35,6 @@ struct cred {
   struct user_namespace* user_ns;
   struct group_info* group_info;
 };
-struct xa_node {
-  unsigned char shift;
-  void* slots[1];
-};
-struct xarray {
-  void* xa_head;
-};
-struct idr {
-  struct xarray idr_rt;
-};
-struct pid_namespace {
-  struct idr idr;
-};
-struct upid {
-  int nr;
-  struct pid_namespace* ns;
-};
-struct hlist_node {
-  struct hlist_node* next;
-};
-struct hlist_head {
-  struct hlist_node* first;
-};
-struct pid {
-  unsigned level;
-  struct hlist_head tasks[1];
-  struct upid numbers[1];
-};
 struct hrtimer {
   __s64 _softexpires;
 };
@@ -77,22 +50,8 @@ struct signal_struct {
   struct hlist_head posix_timers;  // in older kernels, a ring
   struct hrtimer real_timer;
 };
-struct rq {
-  __u64 clock;
-};
-struct cfs_rq {
-  struct rq* rq;
-};
-struct sched_entity {
-  struct cfs_rq* cfs_rq;
-};
-struct sched_info {
-  __u64 last_arrival;
-};
 struct task_struct {
   struct kernel_siginfo* last_siginfo;
-  struct sched_entity se;
-  struct sched_info sched_info;
   struct list_head children;
   struct list_head sibling;
   struct signal_struct* signal;
@@ -103,51 +62,13 @@ struct task_struct {
   int* set_child_tid;
   struct task_struct* group_leader;
   struct task_struct* real_parent;
-  struct pid* thread_pid;
-  struct hlist_node pid_links[1];
   const struct cred* real_cred;
 };
 #pragma clang attribute pop
 
-enum { kExiting = 4, kNeverExecuted = 0x40, kTagBits = 3, kInnerNode = 2, kMostLevels = 8 };
+enum { kExiting = 4, kNeverExecuted = 0x40 };
 
 struct StampCall call SEC(".data.call");
-
-static const struct upid* number_at(const struct pid* pid, __u64 level) {
-  return (const void*)&pid->numbers + level * bpf_core_type_size(struct upid);
-}
-
-static const struct pid* own_pid(void) {
-  const struct task_struct* self = (const struct task_struct*)bpf_get_current_task();
-  return BPF_CORE_READ(self, thread_pid);
-}
-
-// Walks the tree of pids of the neighbour's namespace, as the kernel does. Linux 6.8 has no helper that can.
-static const struct pid* find_pid(const struct pid* neighbour, __u64 id) {
-  const __u64 depth = BPF_CORE_READ(neighbour, level);
-  const struct upid* number = number_at(neighbour, depth);
-  __u64 entry = (__u64)BPF_CORE_READ(number, ns, idr.idr_rt.xa_head);
-  for (int level = 0; level < kMostLevels && (entry & kTagBits) == kInnerNode; ++level) {
-    const struct xa_node* node = (const struct xa_node*)(entry - kInnerNode);
-    const __u64 places = bpf_core_field_size(node->slots) / sizeof(entry);
-    const __u64 place = id >> BPF_CORE_READ(node, shift) & (places - 1);
-    bpf_probe_read_kernel(&entry, sizeof(entry), (const void*)&node->slots + place * sizeof(entry));
-  }
-  number = number_at((const struct pid*)entry, depth);  // an id beyond the tree finds another's entry
-  return entry != 0 && BPF_CORE_READ(number, nr) == id ? (const struct pid*)entry : NULL;
-}
-
-static const struct task_struct* find_thread(__u64 id) {
-  const struct pid* pid = find_pid(own_pid(), id);
-  const void* link = BPF_CORE_READ(pid, tasks[0].first);
-  return link == NULL ? NULL : link - bpf_core_field_offset(struct task_struct, pid_links);
-}
-
-static __u32 id_of(const struct task_struct* task) {
-  const struct pid* own = own_pid();
-  const struct upid* number = number_at(BPF_CORE_READ(task, thread_pid), BPF_CORE_READ(own, level));
-  return BPF_CORE_READ(number, nr);
-}
 
 static void mix(__u64 value) {
   const __u64 product = (call.stamp ^ value) * 0x9e3779b97f4a7c15;
@@ -192,16 +113,6 @@ SEC("raw_tp/none") int read_stamp(void* unused) {
   const __u32* groups = (const __u32*)&info->gid;
   bpf_loop(BPF_CORE_READ(info, ngroups), mix_group, &groups, 0);
   call.stamp |= 1;
-  return 0;
-}
-
-SEC("raw_tp/none") int read_rest(void* unused) {
-  const struct task_struct* self = (const struct task_struct*)bpf_get_current_task();
-  const struct task_struct* task = find_thread(call.thread);
-  call.rest = 0;
-  if (task != NULL && bpf_core_field_exists(self->se.cfs_rq) &&
-      bpf_core_field_exists(task->sched_info.last_arrival))
-    call.rest = BPF_CORE_READ(self, se.cfs_rq, rq, clock) - BPF_CORE_READ(task, sched_info.last_arrival);
   return 0;
 }
 

@@ -16,7 +16,6 @@ namespace {
 struct Probe {
   bpf::Object object{stamp};
   int read_stamp = object.program("read_stamp");
-  int read_rest = object.program("read_rest");
   int translate = object.program("translate");
   int find_last_child = object.program("find_last_child");
   int find_forker = object.program("find_forker");
@@ -58,14 +57,6 @@ pid_t find_forker(pid_t host_pid) {
   probe().call->thread = host_pid;
   bpf::Object::run(probe().find_forker);
   return static_cast<pid_t>(probe().call->outer);
-}
-
-Duration time_since_last_turn(pid_t host_tid) {
-  timespec unused{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &unused);  // brings this core's scheduler clock up to date
-  probe().call->thread = host_tid;
-  bpf::Object::run(probe().read_rest);
-  return Duration(probe().call->rest);
 }
 
 uint64_t count_execs(pid_t host_tid) { return examine(host_tid).execs; }

@@ -21,9 +21,6 @@ pid_t find_last_child(pid_t host_tid);
 // The process's parent if the two may share their memory, and otherwise 0.
 pid_t find_forker(pid_t host_pid);
 
-// Since the thread last got a core.
-Duration time_since_last_turn(pid_t host_tid);
-
 // A number that grows at each exec, before the new program runs. 0 if the thread is gone.
 uint64_t count_execs(pid_t host_tid);
 

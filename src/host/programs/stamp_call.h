@@ -15,5 +15,4 @@ struct StampCall {
   __u32 outer;          // the agent's for the same thread, or 0
   __u32 outer_group;    // the same, even if only a group has that id now
   __s32 traced_signal;  // the one for which it has stopped for its tracer, or 0
-  __s64 rest;           // nanoseconds since it last got a core
 };

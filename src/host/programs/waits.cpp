@@ -44,15 +44,14 @@ Wait wait_of(const Thread& thread, bool saving) {
   return wait;
 }
 
-void Dispatcher::observe_waits(WaitObserver* observer) {
-  waits_ = observer;
-  if (observer == nullptr) return caller_.observe_saves(nullptr);
-  caller_.observe_saves([this](sysv::CallId call) {
-    const auto found = calls_.find(call);
-    if (found == calls_.end()) return;
-    waits_->on_wait_end(wait_of(*found->second, true));
-    found->second->call->saved = clock_.now();
-  });
+void Dispatcher::on_save_end(sysv::CallId id) {
+  Thread* thread = find_caller(id);
+  if (thread == nullptr) return;
+  if (waits_ != nullptr) waits_->on_wait_end(wait_of(*thread, true));
+  Thread::Call& call = *thread->call;
+  const Time since = std::max(call.start, call.saved);
+  call.saved = clock_.now();
+  space_times_.add(thread->subject.credentials.space, SpaceTimes::Saves, since, call.saved);
 }
 
 void Dispatcher::visit_threads(WaitVisitor visit) const {

@@ -67,6 +67,13 @@ std::optional<Message> Channel::receive() {
   return message;
 }
 
+std::optional<Message> Channel::await() {
+  drain();
+  for (pollfd news{socket_, POLLIN};; poll(&news, 1, -1)) {
+    if (std::optional<Message> message = receive(); message || broken_) return message;
+  }
+}
+
 short Channel::events() const { return has_backlog() ? POLLIN | POLLOUT : POLLIN; }
 
 }  // namespace keyspan::spread

@@ -13,7 +13,7 @@ std::optional<Message> from_bytes(const Bytes& bytes);
 
 using Send = std::function<void(const Message&)>;
 
-// Messages on a Unix stream socket, which it borrows. Only drain() blocks.
+// Messages on a Unix stream socket, which it borrows. Only drain() and await() block.
 class Channel {
  public:
   static constexpr size_t kLargestMessage = 1 << 20;
@@ -31,8 +31,14 @@ class Channel {
   // Nothing if no whole message has come.
   std::optional<Message> receive();
 
+  // Sends what is queued, and waits for a message. Nothing if it is broken.
+  std::optional<Message> await();
+
   // Whether receive() has one without reading.
   bool has_message() const;
+
+  // It has nothing left to send, and has read nothing that it has not given.
+  bool is_idle() const { return in_.empty() && out_.empty(); }
 
   // The other end has hung up, sent nonsense, or let too much pile up.
   bool is_broken() const { return broken_; }

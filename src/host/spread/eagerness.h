@@ -13,9 +13,7 @@ namespace keyspan::spread {
 class Eagerness {
  public:
   void note(const Message& message, Time now) {
-    if (!std::holds_alternative<FileCall>(message) && !std::holds_alternative<PipeCall>(message) &&
-        !std::holds_alternative<FileAnswer>(message))
-      return;
+    if (!std::holds_alternative<FileCall>(message) && !std::holds_alternative<FileAnswer>(message)) return;
     streak_ = now - std::exchange(last_, now) < kLongestGap ? std::min(streak_ + 1, kStreak) : 0;
   }
 

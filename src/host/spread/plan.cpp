@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <charconv>
 
 namespace keyspan::spread {
@@ -68,22 +69,26 @@ Names expand_entry(std::string_view& list) {
 }  // namespace
 
 std::string Plan::text() const {
-  return fmt::format("{}/{}/{:d}{:d}/{}/{}/{}", job, per_node, loose_files, fast_pipes, nodes,
-                     fmt::join(outside_files, ","), fmt::join(programs, "/"));
+  return fmt::format("{}/{}/{:d}/{}/{}/{}{}{}", job, per_node, loose_files, nodes,
+                     fmt::join(outside_files, ","), fmt::join(programs, "/"),
+                     masters.empty() ? "" : kBeforeMasters, fmt::join(masters, "/"));
 }
 
 std::optional<Plan> Plan::parse(std::string_view text) {
   const std::vector<std::string_view> fields = split(text, '/');
   Plan plan;
-  if (fields.size() < 6 || !read_number(fields[0], plan.job) || !read_number(fields[1], plan.per_node))
+  if (fields.size() <= kFieldsBeforePrograms || !read_number(fields[0], plan.job) ||
+      !read_number(fields[1], plan.per_node))
     return std::nullopt;
   plan.loose_files = fields[2].starts_with('1');
-  plan.fast_pipes = fields[2].ends_with('1');
   plan.nodes = fields[3];
   for (const std::string_view word : split(fields[4], ',')) {
     if (uint64_t inode = 0; read_number(word, inode)) plan.outside_files.push_back(inode);
   }
-  plan.programs = {fields.begin() + 5, fields.end()};
+  const auto gap = std::find(fields.begin() + kFieldsBeforePrograms, fields.end(), "");
+  plan.programs = {fields.begin() + kFieldsBeforePrograms, gap};
+  plan.masters = {gap, fields.end()};
+  std::erase(plan.masters, "");
   return plan;
 }
 

@@ -22,9 +22,22 @@ TEST(HostList, RefusesWhatIsMalformedOrEndless) {
 
 TEST(Plan, SurvivesItsText) {
   for (const Plan& plan :
-       {Plan{7, 6, true, false, "n[1-2],m", {3, 4}, {"a b", "c,d"}}, Plan{.programs = {"worker"}}})
+       {Plan{7, 6, true, "n[1-2],m", {3, 4}, {"a b", "c,d"}}, Plan{.programs = {"worker"}}})
     EXPECT_EQ(Plan::parse(plan.text()).value_or(Plan{}).text(), plan.text());
   EXPECT_FALSE(Plan::parse("worker"));
+}
+
+TEST(Plan, TellsMastersFromPrograms) {
+  for (const Plan& plan :
+       {Plan{.programs = {"a", "b"}, .masters = {"m", "n"}}, Plan{.masters = {"m", "n"}}}) {
+    const Plan parsed = Plan::parse(plan.text()).value_or(Plan{});
+    EXPECT_EQ(parsed.programs, plan.programs);
+    EXPECT_EQ(parsed.masters, plan.masters);
+    EXPECT_TRUE(names_master(plan.text(), "m") && names_master(plan.text(), "n"));
+    for (const char* other : {"a", "b", "", "0", "mn"})
+      EXPECT_FALSE(names_master(plan.text(), other)) << other;
+  }
+  EXPECT_FALSE(names_master(Plan{.programs = {"a"}}.text(), "a"));
 }
 
 }  // namespace

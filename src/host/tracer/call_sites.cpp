@@ -32,6 +32,7 @@ constexpr int kStats[] = {SYS_stat, SYS_fstat, SYS_lstat, SYS_statx, SYS_newfsta
 
 bool may_matter(const Values& values, Sought sought = Sought::SegmentCalls) {
   const std::optional<uint32_t> number = values[kNumberRegister];
+  if (sought == Sought::SignalActions) return number == SYS_rt_sigaction;
   if (!number) return sought != Sought::Stats;
   if (sought != Sought::SegmentCalls) return std::ranges::count(kStats, static_cast<int>(*number)) != 0;
   const auto may_hold = [&](const Route::Test& test) {
@@ -207,7 +208,9 @@ std::optional<size_t> find_call_in_function(std::string_view code, Sought sought
       found = offset;
     apply(instruction, values);
   });
-  return found || sought == Sought::Stats ? found : find_call_after_data(code, outline.end);
+  return found || sought == Sought::Stats || sought == Sought::SignalActions
+             ? found
+             : find_call_after_data(code, outline.end);
 }
 
 std::vector<WaitSite> find_waits_in_function(std::string_view code, bool has_one_thread,
@@ -258,7 +261,8 @@ std::optional<size_t> find_last_call(std::string_view code) { return outline_of(
 std::optional<size_t> find_call_in_bytes(std::string_view code, Sought sought) {
   for (size_t at = find_system_call_code(code, 0); at != code.npos;
        at = find_system_call_code(code, at + 1)) {
-    if (at < kMoveSize || may_matter({number_moved_at(code, at - kMoveSize)}, sought)) return at;
+    if (may_matter({at < kMoveSize ? std::nullopt : number_moved_at(code, at - kMoveSize)}, sought))
+      return at;
   }
   return std::nullopt;
 }

@@ -14,6 +14,7 @@
 #include "shim/locks/file_locks.h"
 #include "shim/locks/futexes.h"
 #include "shim/locks/local_locks.h"
+#include "shim/locks/lock_files.h"
 #include "shim/locks/named_semaphores.h"
 #include "shim/locks/segment_locks.h"
 #include "shim/memory/segment.h"
@@ -87,6 +88,30 @@ bool may_name_semaphore(pid_t thread, const programs::SystemCall& call, const Sp
          has_loader(thread) && variable_of(thread, "KEYSPAN_LOCKS") != "local";
 }
 
+bool opens_file(long number) {
+  return number == SYS_open || number == SYS_openat || number == SYS_openat2 || number == SYS_creat;
+}
+
+// See shim/files/network_files.h.
+bool follows_files(pid_t thread, const programs::SystemCall& call, const Space* space) {
+  return opens_file(call.number) && space != nullptr && space->entry() != 0 && space->uses_system_v() &&
+         !warden::has_own_filter(thread);
+}
+
+// See shim/locks/split_locks.h. The preloaded shim sees such calls for itself.
+bool may_split_locks(pid_t thread, const Space* space) {
+  return space != nullptr && space->is_resident() && space->uses_system_v() &&
+         !warden::has_own_filter(thread);
+}
+
+bool may_make_lock_file(pid_t thread, const programs::SystemCall& call, const Space* space) {
+  return shim::exclusively_created(call) != 0 && may_split_locks(thread, space);
+}
+
+bool may_remove_lock_file(pid_t thread, const Space* space) {
+  return space != nullptr && space->has_created && may_split_locks(thread, space);
+}
+
 bool may_disturb_segments(const programs::SystemCall& call) {
   const long* argument = call.arguments;
   switch (call.number) {
@@ -123,6 +148,21 @@ bool is_first_loan(pid_t thread, const Space* space) {
          (!space->has_lent && (space->uses_system_v() || !warden::has_own_filter(thread)));
 }
 
+// See shim::through_copy. The filter reports only `read`, and the runner sends the others back for review.
+bool may_need_copy(pid_t thread, const programs::SystemCall& call, const Space* space) {
+  const bool has_list = call.number == SYS_readv || call.number == SYS_writev;
+  return Guest::is_transfer(call) && has_forwarded_files() && space != nullptr &&
+         space->may_have_segments(thread) && may_be_forwarded(thread, static_cast<int>(call.arguments[0])) &&
+         (has_list || has_segment(thread, call.arguments[1], call.arguments[2]));
+}
+
+// See shim/files/local_output.h.
+bool opens_guests_output(pid_t thread, const programs::SystemCall& call) {
+  if (own_guest() == nullptr || (call.number != SYS_open && call.number != SYS_openat)) return false;
+  return (call.arguments[call.number == SYS_open ? 1 : 2] & O_ACCMODE) != O_RDONLY &&
+         !warden::has_own_filter(thread);
+}
+
 }  // namespace
 
 bool lends_memory(const programs::SystemCall& call) {
@@ -130,10 +170,14 @@ bool lends_memory(const programs::SystemCall& call) {
 }
 
 Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* space) {
+  if (own_guest() != nullptr && own_guest()->needs_shim(thread, call)) return {.before = true};
   // Only a stop at its entry tells an open that slept from one that waited in the filter.
   if (shim::looks_at_path(call.number))
     return {.before = may_name_semaphore(thread, call, space),
-            .after = !is_plain_look(thread, call, space != nullptr)};
+            .after = !is_plain_look(thread, call, space != nullptr) ||
+                     may_make_lock_file(thread, call, space) ||
+                     (space != nullptr && opens_guests_output(thread, call)) ||
+                     (follows_files(thread, call, space) && may_open_network_file(thread, call))};
   if (shim::is_about_scheduling(call.number)) return {.after = shim::scheduled_process(call) > 0};
   // A thread in a System V call can take the signal that woke this one, which would then not stop.
   if (is_reported_wait(call.number)) {
@@ -141,7 +185,9 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
     const std::optional<Timeout> timeout = timeout_of(thread, call);
     return {.after = !timeout || timeout->length > Duration::zero()};
   }
+  if (may_need_copy(thread, call, space)) return {.before = true};
   if (space != nullptr && is_direct_transfer(thread, call, *space)) return {.before = true};
+  if (space != nullptr && space->has_moved_forwarded && Guest::is_at_offset(call)) return {.after = true};
   if (lends_memory(call) && is_first_loan(thread, space)) return {.before = true};
   if (is_zero_copy_send(call)) {
     return {.before =
@@ -155,8 +201,7 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
   }
   switch (call.number) {
     case SYS_read:
-      if (space == nullptr) return {};
-      if (!space->uses_system_v()) return {.after = is_mirrored_file(thread, call.arguments[0])};
+      if (space == nullptr || !space->uses_system_v()) return {};
       return {.after = is_pipe(thread, call.arguments[0]) || is_state_file(thread, call.arguments[0])};
     case SYS_stat:
     case SYS_lstat:
@@ -175,6 +220,7 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
       return {.before = request == TIOCGPGRP || request == TIOCSPGRP || request == TIOCGSID};
     }
     case SYS_pidfd_open:
+    case SYS_pidfd_send_signal:
     case SYS_getpgrp:
     case SYS_getpgid:
     case SYS_getsid:
@@ -186,10 +232,24 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
     case SYS_dup3:
       return {.before = space != nullptr && space->is_resident() &&
                         (space->uses_system_v() || call.arguments[1] == STDERR_FILENO)};
+    case SYS_creat:
+    case SYS_openat2:
+      return {.after = follows_files(thread, call, space)};
     case SYS_link:
-      return {.before = may_name_semaphore(thread, call, space)};
+      return {.before = may_name_semaphore(thread, call, space), .after = may_split_locks(thread, space)};
+    case SYS_mkdir:
+    case SYS_mkdirat:
+    case SYS_mq_open:
+      return {.after = may_split_locks(thread, space)};
+    case SYS_getdents64:
+      return {.after = space != nullptr && space->uses_system_v() &&
+                       is_proc_folder(thread, static_cast<int>(call.arguments[0])) &&
+                       !warden::has_own_filter(thread)};
+    case SYS_rmdir:
+      return {.before = may_remove_lock_file(thread, space)};
     case SYS_unlink:
     case SYS_unlinkat:
+      if (may_remove_lock_file(thread, space)) return {.before = true};
       return {.before = space != nullptr && space->is_resident() && may_remove_semaphore(thread, call) &&
                         variable_of(thread, "KEYSPAN_LOCKS") != "local" &&
                         (!warden::has_own_filter(thread) || may_name_semaphore(thread, call, space))};
@@ -198,8 +258,7 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
       if (!shim::takes_file_lock(call) || space == nullptr || !space->is_resident()) return {};
       struct flock lock{.l_type = F_WRLCK};
       if (call.number == SYS_fcntl) peek(thread, call.arguments[2], &lock, sizeof(lock));
-      const bool matters = shim::may_be_mutex(call, lock);
-      return {.before = matters && shim::awaits_file_lock(call), .after = matters};
+      return {.after = shim::may_be_mutex(call, lock)};
     }
     case SYS_vmsplice:
       return {.before = may_have_segments(thread, space)};
@@ -252,12 +311,6 @@ bool involves_segment(pid_t thread, const programs::SystemCall& call) {
 bool may_sleep(pid_t thread, const programs::SystemCall& call) {
   if (call.number == SYS_read || call.number == SYS_readv || call.number == SYS_preadv2)
     return may_block(thread, call.arguments[0], POLLIN);
-  if (call.number == SYS_write || call.number == SYS_writev || call.number == SYS_pwritev2)
-    return may_block(thread, call.arguments[0], POLLOUT);
-  if (Guest::is_splice(call)) {
-    const auto [source, sink] = Guest::ends_of_splice(call);
-    return may_block(thread, source, POLLIN) || may_block(thread, sink, POLLOUT);
-  }
   if (shim::awaits_file_lock(call) || lends_memory(call)) return true;
   const int operation = call.arguments[1] & FUTEX_CMD_MASK;
   return call.number == SYS_futex ? operation == FUTEX_WAIT || operation == FUTEX_WAIT_BITSET
@@ -265,6 +318,13 @@ bool may_sleep(pid_t thread, const programs::SystemCall& call) {
 }
 
 bool has_news(pid_t thread, const programs::SystemCall& call, long result) {
+  if (shim::exclusively_created(call) != 0 && (result >= 0 || result == -EEXIST) &&
+      !warden::has_own_filter(thread))
+    return true;
+  if (opens_file(call.number) && result >= 0 && may_need_review(thread, static_cast<int>(result)) &&
+      !warden::has_own_filter(thread))
+    return true;
+  if (result >= 0 && opens_guests_output(thread, call)) return true;
   if (shim::looks_at_path(call.number))
     return result == -ENOENT ||
            (shim::may_be_mistaken(std::max(-result, 0L)) && may_find_stand_in(thread, call));
@@ -272,17 +332,22 @@ bool has_news(pid_t thread, const programs::SystemCall& call, long result) {
     return result == -ESRCH || (!shim::names_group(call) && !warden::has_own_filter(thread) &&
                                 may_be_relay(thread, std::to_string(shim::scheduled_process(call))));
   }
-  if (is_reported_wait(call.number)) return false;
+  if (is_reported_wait(call.number) || Guest::is_at_offset(call)) return false;
   switch (call.number) {
     case SYS_execve:
     case SYS_execveat:
       return true;
     case SYS_wait4:
-    case SYS_waitid:
+    case SYS_waitid:  // the child's exit may have closed forwarded files
+      return (result > 0 || (result == 0 && call.number == SYS_waitid)) && has_forwarded_files() &&
+             !warden::has_own_filter(thread);
+    case SYS_creat:
+    case SYS_openat2:
       return false;
     case SYS_flock:
     case SYS_fcntl:
     case SYS_set_robust_list:
+    case SYS_getdents64:
       return result == 0;
     case SYS_read:
       return result > 0 && is_state_file(thread, call.arguments[0]);

@@ -163,7 +163,7 @@ bool Diversions::begin(const seccomp_notif& notice) {
     return false;
   Diversion diversion{
       .arguments = stat.number(Stat::StackStart) + sizeof(long), .plan = *text, .program = program};
-  if (const char* obstacle = seize(notice, diversion, stand_in_)) {
+  if (const char* obstacle = seize(notice, diversion, stand_in())) {
     if (ioctl(listener_, SECCOMP_IOCTL_NOTIF_ID_VALID, &notice.id) != 0) return false;  // it has been killed
     os::tell(os::Fd(os::open_pidfd(process)).get(),
              fmt::format("{:?} {}{}", diversion.program, spread::kStays, obstacle), os::IfFull::Drop);
@@ -173,6 +173,21 @@ bool Diversions::begin(const seccomp_notif& notice) {
   return true;
 }
 
+const os::Fd& Diversions::stand_in() {
+  if (std::error_code failure; !stand_in_) {
+    const fs::path path =
+        fs::read_symlink("/proc/self/exe", failure).replace_filename(spread::kSpreadProgram);
+    stand_in_ = os::Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  }
+  return stand_in_;
+}
+
+int Diversions::give(const seccomp_notif& notice, const os::Fd& file) const {
+  seccomp_notif_addfd gift{
+      .id = notice.id, .srcfd = static_cast<uint32_t>(file.get()), .newfd_flags = O_CLOEXEC};
+  return ioctl(listener_, SECCOMP_IOCTL_NOTIF_ADDFD, &gift);
+}
+
 // Returns what is in the way, or null.
 const char* Diversions::seize(const seccomp_notif& notice, Diversion& diversion, const os::Fd& file) {
   const pid_t process = notice.pid;
@@ -180,14 +195,7 @@ const char* Diversions::seize(const seccomp_notif& notice, Diversion& diversion,
   if (os::auxiliary_value(process, AT_SECURE) != 0) return "it gains privileges as it starts";
   if (!fs::equivalent("/", fmt::format("/proc/{}/root", process), failure)) return "it is in a container";
   if (warden::has_own_filter(process)) return "it has a seccomp filter of its own";
-  if (!stand_in_) {
-    const fs::path path =
-        fs::read_symlink("/proc/self/exe", failure).replace_filename(spread::kSpreadProgram);
-    stand_in_ = os::Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  }
-  seccomp_notif_addfd gift{
-      .id = notice.id, .srcfd = static_cast<uint32_t>(file.get()), .newfd_flags = O_CLOEXEC};
-  diversion.file = ioctl(listener_, SECCOMP_IOCTL_NOTIF_ADDFD, &gift);
+  diversion.file = give(notice, file);
   if (diversion.file < 0) return "keyspan-spread cannot be opened for it";
   if (ptrace(PTRACE_SEIZE, process, 0, PTRACE_O_TRACESYSGOOD | PTRACE_O_TRACEEXEC | PTRACE_O_EXITKILL) != 0)
     return "it is under a debugger";

@@ -31,6 +31,9 @@ class Diversions {
   void keep_program(pid_t process, int descriptor);
   void drop_program(pid_t process);
 
+  // For a forked child that is about to move. Returns its new descriptor of keyspan-spread, or -1.
+  int give_stand_in(const seccomp_notif& notice) { return give(notice, stand_in()); }
+
   // Takes what waitpid has given, unless the thread is none of its own.
   bool on_status(pid_t thread, int status);
 
@@ -50,6 +53,8 @@ class Diversions {
     uint64_t argument_count = 0;
   };
 
+  const os::Fd& stand_in();
+  int give(const seccomp_notif& notice, const os::Fd& file) const;
   bool undo_replacement(const seccomp_notif& notice);
   std::optional<std::string> plan_of(pid_t process);
   bool is_first_time(pid_t process, uint64_t birth);

@@ -84,8 +84,13 @@ std::vector<sock_filter> filter() {
   code.prepend({branch(BPF_JEQ, SYS_io_uring_setup, 0, 1), kNoSuchCall,
                 branch(BPF_JEQ, shim::kLeaveCall, 0, 1), give(SECCOMP_RET_TRACE)});
 
+  const Guest* const guest = own_guest();
+  const std::vector<Route> of_guest =
+      guest != nullptr ? guest->routes_from_executables() : std::vector<Route>();
   const std::pair<std::span<const Route>, Builder::Label> tables[] = {
-      {routes_from_executables(), if_in_executable}, {routes_from_anywhere(), unless_marked}};
+      {of_guest, if_in_executable},
+      {routes_from_executables(), if_in_executable},
+      {routes_from_anywhere(), unless_marked}};
   std::vector<int> calls{SYS_futex, SYS_read, SYS_rt_sigaction};  // the commonest are tested first
   for (const auto& [routes, target] : tables) {
     for (const Route& route : routes) {
@@ -103,8 +108,8 @@ std::vector<sock_filter> filter() {
     code.prepend({branch(BPF_JEQ, *call, 0, code.here() - next_call)});
   }
 
-  if (const Guest* guest = own_guest()) {
-    for (const Route& route : guest->held_routes()) {
+  if (guest != nullptr) {
+    for (const Route& route : Guest::held_routes()) {
       const Builder::Label next = code.here();
       const Builder::Label report = code.prepend({kReport});
       code.prepend({load(kNumber), BPF_STMT(BPF_JMP | BPF_JA, 1)});
@@ -120,9 +125,8 @@ std::vector<sock_filter> filter() {
   code.prepend({branch(BPF_JEQ, SYS_io_uring_setup, 0, 1), kNoSuchCall, kAllow});  // its number is the same
   for (const int call : kSystemV32) code.prepend({branch(BPF_JEQ, call, 0, 1), kReport});
   for (const int call : kSignals32) code.prepend({branch(BPF_JEQ, call, 0, 1), kReport});
-  if (const Guest* guest = own_guest()) {
-    for (const int call : guest->held_32_bit_calls()) code.prepend({branch(BPF_JEQ, call, 0, 1), kReport});
-  }
+  if (guest != nullptr && guest->has_forwarded_files)
+    code.prepend({branch(BPF_JEQ, kSetThreadArea32, 0, 1), kReport});
   code.prepend({load(kAddress + kUpperHalf), branch(BPF_JEQ, 0, 1, 0), kReport, load(kNumber)});
   code.prepend(
       {load(offsetof(seccomp_data, arch)), branch(BPF_JEQ, AUDIT_ARCH_X86_64, code.here() - native, 0)});

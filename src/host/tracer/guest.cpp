@@ -1,234 +1,105 @@
 #include "tracer/guest.h"
 
-#include <asm/termbits.h>
-#include <fcntl.h>
-#include <linux/aio_abi.h>
-#include <linux/audit.h>
-#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 
+#include <algorithm>
+#include <functional>
 #include <new>
-#include <sstream>
 
+#include "abi/forwarded_files.h"
 #include "os/proc.h"
-#include "tracer/filter.h"
+#include "warden/transfer.h"
 
 namespace keyspan::tracer {
 namespace {
 
 using programs::SystemCall;
 
-constexpr uint8_t kExactPipe = Guest::kInput | Guest::kOutput;
-constexpr uint8_t kPipe = kExactPipe | Guest::kFastOutput;
-constexpr uint8_t kSource = Guest::kRegular | Guest::kInput;
-constexpr uint8_t kExact = kSource | Guest::kOutput;
+constexpr Route kHeld[] = {{SYS_prctl, {{0, ~0U, PR_SET_PDEATHSIG}}},
+                           {SYS_prctl, {{0, ~0U, PR_GET_PDEATHSIG}}},
+                           {SYS_setsid},
+                           {SYS_setpgid}};
 
-enum class Family : uint8_t { Other, Poll, Splice, Process };
+// They may undo a change of ids, which has cleared the worker's death signal.
+constexpr Route kOnIds[] = {{SYS_setuid},   {SYS_setgid},    {SYS_setreuid},
+                            {SYS_setregid}, {SYS_setresuid}, {SYS_setresgid}};
 
-struct Hold {
-  Route route;
-  uint8_t kinds = 0;  // of the files on which the runner serves it
-  Family family = Family::Other;
-};
+constexpr Route kOnAnyFile[] = {{SYS_ioctl, {{1, ~0U, FIONREAD}}},     {SYS_ioctl, {{1, ~0U, FIONBIO}}},
+                                {SYS_fcntl, {{1, ~0U, F_GETFL}}},      {SYS_fcntl, {{1, ~0U, F_SETFL}}},
+                                {SYS_fcntl, {{1, ~0U, F_GETPIPE_SZ}}}, {SYS_fcntl, {{1, ~0U, F_SETPIPE_SZ}}},
+                                {SYS_mmap, {{3, MAP_ANONYMOUS, 0}}}};
 
-constexpr Hold kHolds[] = {
-    {{SYS_read}, Guest::kInput | Guest::kReadable},
-    {{SYS_readv}, Guest::kInput | Guest::kReadable},
-    {{SYS_preadv2}, kSource},
-    // An input can be opened again for writing; see LocalPipes::error_for_other_end.
-    {{SYS_write}, kExact},
-    {{SYS_writev}, kExact},
-    {{SYS_pwritev2}, kExact},
-    {{SYS_lseek}, Guest::kRegular},
-    {{SYS_pread64}, Guest::kRegular},
-    {{SYS_preadv}, Guest::kRegular},
-    {{SYS_pwrite64}, Guest::kRegular},
-    {{SYS_pwritev}, Guest::kRegular},
-    {{SYS_syncfs}, Guest::kRegular},
-    {{SYS_mmap, {{3, MAP_ANONYMOUS, 0}}}, Guest::kRegular},
-    {{SYS_ioctl, {{1, ~0U, FIONREAD}}}, kPipe | Guest::kRegular},
-    {{SYS_ioctl, {{1, ~0U, FIONBIO}}}, kExact},
-    {{SYS_fcntl, {{1, ~0U, F_GETFL}}}, kExact},
-    {{SYS_fcntl, {{1, ~0U, F_SETFL}}}, kExact},
-    {{SYS_fcntl, {{1, ~0U, F_GETPIPE_SZ}}}, kPipe},
-    {{SYS_fcntl, {{1, ~0U, F_SETPIPE_SZ}}}, kPipe},
-    {{SYS_ioctl, {{1, ~0U, TCGETS}}}, Guest::kTerminal},
-    {{SYS_ioctl, {{1, ~0U, TCSETS}}}, Guest::kTerminal},
-    {{SYS_ioctl, {{1, ~0U, TCSETSW}}}, Guest::kTerminal},
-    {{SYS_ioctl, {{1, ~0U, TCSETSF}}}, Guest::kTerminal},
-    {{SYS_ioctl, {{1, ~0U, TCGETS2}}}, Guest::kTerminal},
-    {{SYS_ioctl, {{1, ~0U, TCSETS2}}}, Guest::kTerminal},
-    {{SYS_ioctl, {{1, ~0U, TCSETSW2}}}, Guest::kTerminal},
-    {{SYS_ioctl, {{1, ~0U, TCSETSF2}}}, Guest::kTerminal},
-    {{SYS_ioctl, {{1, ~0U, TCSBRK}}}, Guest::kTerminal},
-    {{SYS_ioctl, {{1, ~0U, TCFLSH}}}, Guest::kTerminal},
-    {{SYS_ioctl, {{1, ~0U, TIOCGWINSZ}}}, Guest::kTerminal},
-    // libc's standard input and output go by lines only on a device.
-    {{SYS_fstat, {{0, ~1U, 0}}}, Guest::kTerminal},
-    {{SYS_newfstatat, {{0, ~1U, 0}}}, Guest::kTerminal},
-    {{SYS_poll}, kExactPipe, Family::Poll},
-    {{SYS_ppoll}, kExactPipe, Family::Poll},
-    {{SYS_select}, kExactPipe, Family::Poll},
-    {{SYS_pselect6}, kExactPipe, Family::Poll},
-    {{SYS_epoll_wait}, kExactPipe, Family::Poll},
-    {{SYS_epoll_pwait}, kExactPipe, Family::Poll},
-    {{SYS_epoll_pwait2}, kExactPipe, Family::Poll},
-    {{SYS_splice}, kExact, Family::Splice},
-    {{SYS_sendfile}, kExact, Family::Splice},
-    {{SYS_tee}, kExactPipe, Family::Splice},
-    {{SYS_copy_file_range}, Guest::kRegular, Family::Splice},
-    {{SYS_vmsplice}, kExactPipe},
-    {{SYS_io_submit}, kExact},
-    {{SYS_prctl, {{0, ~0U, PR_SET_PDEATHSIG}}}, Guest::kParent, Family::Process},
-    {{SYS_prctl, {{0, ~0U, PR_GET_PDEATHSIG}}}, Guest::kParent, Family::Process},
-    {{SYS_setuid}, kExact, Family::Process},
-    {{SYS_setgid}, kExact, Family::Process},
-    {{SYS_setreuid}, kExact, Family::Process},
-    {{SYS_setregid}, kExact, Family::Process},
-    {{SYS_setresuid}, kExact, Family::Process},
-    {{SYS_setresgid}, kExact, Family::Process},
-    {{SYS_setsid}, kExact, Family::Process},
-    {{SYS_setpgid}, kExact, Family::Process},
-    // A handler that restarts no call could give a held call EINTR, so it makes its process traced.
-    {{SYS_rt_sigaction}, kExact},
-};
+constexpr Route kCloses[] = {{SYS_close}, {SYS_close_range}};  // every program's dup2 has a route
 
-// Those that could move a forwarded file's bytes or its offset.
-constexpr std::pair<int, int> kTwinsOf32BitCalls[] = {{3, SYS_read},
-                                                      {4, SYS_write},
-                                                      {145, SYS_readv},
-                                                      {146, SYS_writev},
-                                                      {187, SYS_sendfile},
-                                                      {239, SYS_sendfile},
-                                                      {313, SYS_splice},
-                                                      {315, SYS_tee},
-                                                      {316, SYS_vmsplice},
-                                                      {378, SYS_preadv2},
-                                                      {379, SYS_pwritev2},
-                                                      {19, SYS_lseek},
-                                                      {Guest::kLongSeek32, SYS_lseek},
-                                                      {180, SYS_pread64},
-                                                      {181, SYS_pwrite64},
-                                                      {333, SYS_preadv},
-                                                      {334, SYS_pwritev}};
+constexpr Route kOnRegularFile[] = {{SYS_lseek},  {SYS_pread64}, {SYS_pwrite64},
+                                    {SYS_preadv}, {SYS_pwritev}, {SYS_syncfs}};
 
 Guest* the_guest = nullptr;
 
-Hold hold_of(const SystemCall& call) {
-  const auto* found = std::ranges::find_if(kHolds, [&](const Hold& hold) {
-    const auto& [index, mask, value] = hold.route.tests[0];
-    return hold.route.call == call.number && (call.arguments[index] & mask) == value;
+bool is_among(std::span<const Route> routes, const SystemCall& call) {
+  return std::ranges::any_of(routes, [&](const Route& route) {
+    const auto& [index, mask, value] = route.tests[0];
+    return route.call == call.number && (call.arguments[index] & mask) == value;
   });
-  return found == std::end(kHolds) ? Hold{} : *found;
 }
 
-std::vector<int> descriptors_in(pid_t thread, const SystemCall& call) {
-  const auto first = static_cast<int>(call.arguments[0]);
-  std::vector<int> found;
-  if (call.number == SYS_poll || call.number == SYS_ppoll) {
-    for (const pollfd& entry :
-         peek_array<pollfd>(thread, call.arguments[0], static_cast<uint32_t>(call.arguments[1])))
-      found.push_back(entry.fd);
-  } else if (call.number == SYS_select || call.number == SYS_pselect6) {
-    for (const long set : {call.arguments[1], call.arguments[2]}) {
-      const std::vector<uint8_t> bits = peek_array<uint8_t>(thread, set, (first + 7L) / 8);
-      for (int number = 0; number < first && number / 8 < std::ssize(bits); ++number) {
-        if ((bits[number / 8] >> number % 8 & 1) != 0) found.push_back(number);
-      }
-    }
-  } else if (call.number == SYS_io_submit) {
-    for (const uint64_t address : peek_array<uint64_t>(thread, call.arguments[2], call.arguments[1])) {
-      if (iocb request{};
-          peek(thread, address, &request, sizeof request) && request.aio_lio_opcode != IOCB_CMD_POLL)
-        found.push_back(static_cast<int>(request.aio_fildes));
-    }
-  } else if (Guest::is_poll(call)) {
-    std::istringstream words(os::read_proc(thread, "fdinfo/" + std::to_string(first)));
-    for (std::string word; words >> word;) {
-      if (word == "tfd:") words >> found.emplace_back();
-    }
-  } else if (Guest::is_splice(call)) {
-    const auto [source, sink] = Guest::ends_of_splice(call);
-    found = {source, sink};
-  } else if (call.number == SYS_mmap) {
-    found = {static_cast<int>(call.arguments[4])};
-  } else if (!Guest::is_about_process(call)) {
-    found = {first};
-  }
-  return found;
+// See shim::await_closes.
+bool may_close_pipe(pid_t thread, const SystemCall& call) {
+  const bool replaces = call.number == SYS_dup2 || call.number == SYS_dup3;
+  if (!replaces && call.number != SYS_close) return call.number == SYS_close_range;
+  const auto descriptor = static_cast<int>(call.arguments[replaces ? 1 : 0]);
+  return spread::may_be_forwarded_pipe(identity_of(thread, descriptor).second);
 }
 
 }  // namespace
 
-SystemCall Guest::native_call_in(const seccomp_notif& notice) {
-  SystemCall call = call_in(notice);
-  if (notice.data.arch == AUDIT_ARCH_X86_64) return call;
-  const auto* twins = std::ranges::find(kTwinsOf32BitCalls, call.number, &std::pair<int, int>::first);
-  call.number = twins == std::end(kTwinsOf32BitCalls) ? -1 : twins->second;
-  auto& words = call.arguments;
-  switch (call.number) {
-    case SYS_pread64:
-    case SYS_pwrite64:
-    case SYS_preadv:
-    case SYS_pwritev:
-    case SYS_preadv2:
-    case SYS_pwritev2:
-      words[3] |= words[4] << 32;
-      break;
-    case SYS_lseek:
-      if (notice.data.nr == kLongSeek32)
-        return {SYS_lseek, {words[0], words[1] << 32 | words[2], words[4], words[3]}};
-      words[1] = static_cast<int32_t>(words[1]);
-      break;
-    default:
-      break;
-  }
-  return call;
+bool may_be_forwarded(pid_t thread, int descriptor) {
+  return spread::may_be_forwarded(identity_of(thread, descriptor).second);
 }
 
-std::vector<int> Guest::held_32_bit_calls() const {
-  std::vector<int> calls;
-  for (const auto& [call, twin] : kTwinsOf32BitCalls) {
-    if (holds({twin})) calls.push_back(call);
-  }
-  return calls;
+std::span<const Route> Guest::held_routes() { return kHeld; }
+bool Guest::is_about_process(const SystemCall& call) {
+  return is_among(kHeld, call) || is_among(kOnIds, call);
 }
 
-bool Guest::is_about_process(const SystemCall& call) { return hold_of(call).family == Family::Process; }
-bool Guest::is_poll(const SystemCall& call) { return hold_of(call).family == Family::Poll; }
-bool Guest::is_splice(const SystemCall& call) { return hold_of(call).family == Family::Splice; }
-
-std::pair<int, int> Guest::ends_of_splice(const SystemCall& call) {
-  const auto& words = call.arguments;
-  if (call.number == SYS_sendfile) return {words[1], words[0]};
-  return {words[0], words[call.number == SYS_tee ? 1 : 2]};
-}
-
-void Guest::add_stream(File file, uint32_t stream, uint8_t kind) {
-  streams[file] = {stream, kind};
-  kinds |= kind;
-}
-
-std::vector<Route> Guest::held_routes() const {
+std::vector<Route> Guest::routes_from_executables() const {
   std::vector<Route> routes;
-  for (const Hold& hold : kHolds) {
-    if ((hold.kinds & kinds) != 0) routes.push_back(hold.route);
-  }
+  if (is_roots) std::ranges::copy(kOnIds, std::back_inserter(routes));
+  if (has_forwarded_files) std::ranges::copy(kOnAnyFile, std::back_inserter(routes));
+  if (has_regular_files) std::ranges::copy(kOnRegularFile, std::back_inserter(routes));
+  if (has_forwarded_files) std::ranges::copy(kCloses, std::back_inserter(routes));
   return routes;
 }
 
-bool Guest::holds(const SystemCall& call) const { return (hold_of(call).kinds & kinds) != 0; }
+bool Guest::is_routed(const SystemCall& call, uint64_t address) const {
+  return is_among(kHeld, call) || (is_in_executable(address) && is_among(routes_from_executables(), call));
+}
 
-Guest::Streams Guest::streams_in(pid_t thread, const SystemCall& call) const {
-  Streams found;
-  const uint8_t served = hold_of(call).kinds;
-  for (const int descriptor : descriptors_in(thread, call)) {
-    const auto stream = streams.find(identity_of(thread, descriptor));
-    if (stream != streams.end() && (stream->second.second & served) != 0) found.set(stream->second.first);
-  }
-  return found;
+bool Guest::needs_shim(pid_t thread, const SystemCall& call) const {
+  if (!has_forwarded_files) return false;
+  if (may_close_pipe(thread, call)) return !warden::has_own_filter(thread);
+  return (is_among(kOnAnyFile, call) || is_among(kOnRegularFile, call)) &&
+         may_be_forwarded(thread, static_cast<int>(call.arguments[call.number == SYS_mmap ? 4 : 0]));
+}
+
+bool Guest::is_transfer(const SystemCall& call) {
+  return call.number == SYS_read || call.number == SYS_readv || call.number == SYS_write ||
+         call.number == SYS_writev;
+}
+
+bool Guest::is_at_offset(const SystemCall& call) { return is_among(kOnRegularFile, call); }
+
+bool Guest::is_regular(pid_t thread, long descriptor) const {
+  if (!has_regular_files) return false;
+  const uint64_t inode = identity_of(thread, static_cast<int>(descriptor)).second;
+  return spread::may_be_forwarded(inode) && !spread::may_be_forwarded_pipe(inode);
+}
+
+bool has_forwarded_file(pid_t thread) {
+  return may_be_forwarded(thread, 0) || std::ranges::any_of(os::ids_in(os::open_proc(thread, "").get(), "fd"),
+                                                            std::bind_front(may_be_forwarded, thread));
 }
 
 Guest& make_guest() {

@@ -1,13 +1,10 @@
 #pragma once
 
 #include <linux/seccomp.h>
-#include <sys/syscall.h>
 #include <sys/types.h>
 
-#include <algorithm>
 #include <atomic>
-#include <bitset>
-#include <map>
+#include <vector>
 
 #include "abi/marshal.h"
 #include "tracer/process.h"
@@ -23,70 +20,69 @@ struct Guest {
     pid_t at_origin = 0;
   };
 
-  using File = Mapping::File;
+  // Between the tracer and the runner. See tracer/catches.h for all kinds but the first.
+  struct Note {
+    enum class Kind : uint8_t {
+      Held,  // a call for the runner to answer, which comes with the listener
+      Catch,
+      Caught,
+      Missed,
+      Busy,  // so the runner is to ask again
+      Out,
+      Gone,
+      Release,
+      Review  // a Release, after which the tracer looks whether the call needs the shim
+    };
 
-  using Streams = std::bitset<64>;
-
-  // What a forwarded file is to the worker. These are bits. The last is no file, and every worker has it.
-  enum Kind : uint8_t {
-    kRegular = 1,
-    kInput = 2,
-    kOutput = 4,
-    kFastOutput = 8,
-    kTerminal = 16,
-    kReadable = 32,  // beside kRegular
-    kParent = 64
+    Kind kind{};
+    pid_t thread = 0;
+    long result = 0;
+    seccomp_notif notice{};
   };
 
-  // From the tracer to the runner, with the listener. The runner answers it.
-  struct HeldCall {
-    seccomp_notif notice;
-    Streams streams;
-  };
+  // The calls about the worker's process that its runner must hear of. libc's wrappers in the shim try them
+  // again if a signal comes first.
+  static std::span<const Route> held_routes();
+  static bool is_about_process(const programs::SystemCall& call);
 
-  // It stores its result, at the address that becomes its twin's fourth argument.
-  static constexpr int kLongSeek32 = 140;
+  // Beside tracer::routes_from_executables: what a program without the shim needs its help for.
+  std::vector<Route> routes_from_executables() const;
+  bool is_routed(const programs::SystemCall& call, uint64_t address) const;
 
-  // A 32-bit call that is held gets the number of its 64-bit twin, and any other gets -1.
-  static programs::SystemCall native_call_in(const seccomp_notif& notice);
-  std::vector<int> held_32_bit_calls() const;
+  // Whether that is so because of a forwarded file.
+  bool needs_shim(pid_t thread, const programs::SystemCall& call) const;
 
-  static bool is_about_process(const programs::SystemCall& call);  // so it is held for the worker alone
-  static bool is_poll(const programs::SystemCall& call);
-  static bool is_splice(const programs::SystemCall& call);                      // or one of its kin
-  static std::pair<int, int> ends_of_splice(const programs::SystemCall& call);  // its source and its sink
+  // Whether its buffers need a copy if they are in a segment; see shim::through_copy.
+  static bool is_transfer(const programs::SystemCall& call);
 
-  void add_stream(File file, uint32_t stream, uint8_t kind);
-
-  // A filter sees only a descriptor's number, and any number may become a copy of a forwarded file. So it
-  // holds these calls on every descriptor, and the tracer lets those go that concern none.
-  std::vector<Route> held_routes() const;
-  bool holds(const programs::SystemCall& call) const;
-  Streams streams_in(pid_t thread, const programs::SystemCall& call) const;
+  // Whether the kernel refuses such a call on a forwarded file, and whether a descriptor is a regular one.
+  static bool is_at_offset(const programs::SystemCall& call);
+  bool is_regular(pid_t thread, long descriptor) const;
 
   pid_t pid = 0;
   std::atomic<pid_t> host_pid;
   std::atomic<pid_t> parent;
   Circle group;
   Circle session;
+  mutable std::atomic<bool> has_traced_segments;  // one of its processes has attached one through the tracer
 
   // These do not change once the tracer has started.
-  uint8_t kinds = kParent;
-  std::map<File, std::pair<uint32_t, uint8_t>> streams;
+  bool is_roots = false;
+  bool has_forwarded_files = false;
+  bool has_regular_files = false;  // among those
 };
 
-// Empty if it cannot be read.
-template <class Item>
-std::vector<Item> peek_array(pid_t thread, uint64_t address, uint64_t count) {
-  std::vector<Item> items(std::min<uint64_t>(count, 1 << 20));
-  if (!peek(thread, address, items.data(), items.size() * sizeof(Item))) items.clear();
-  return items;
-}
+// By which every 32-bit libc starts.
+inline constexpr int kSetThreadArea32 = 243;
+
+bool may_be_forwarded(pid_t thread, int descriptor);
+bool has_forwarded_file(pid_t thread);
 
 // In memory that the caller shares with a tracer that it forks afterwards.
 Guest& make_guest();
 
 // Null in the tracer of a `keyspan run`.
 const Guest* own_guest();
+inline bool has_forwarded_files() { return own_guest() != nullptr && own_guest()->has_forwarded_files; }
 
 }  // namespace keyspan::tracer

@@ -94,7 +94,7 @@ std::optional<uint64_t> find_call_in_generated(pid_t thread, const Mapping& code
 
 }  // namespace
 
-os::Fd Inspector::start(int listener) try {
+os::Fd Inspector::start(int listener, Findings findings) try {
   // Old programs are run with stack limits of gigabytes, which would be the thread's size.
   pthread_attr_t modest;
   pthread_attr_init(&modest);
@@ -103,8 +103,8 @@ os::Fd Inspector::start(int listener) try {
   std::array<int, 2> ends{};
   os::must(pipe2(ends.data(), O_CLOEXEC), "cannot make a pipe");
   os::Fd writer(ends[1]);
-  std::thread([listener, requests = os::Fd(ends[0])] {
-    Inspector inspector(listener);
+  std::thread([listener, findings, requests = os::Fd(ends[0])] {
+    Inspector inspector(listener, findings);
     for (Request request; read(requests.get(), &request, sizeof(request)) == sizeof(request);) {
       seccomp_notif_resp response{.id = request.notice.id, .val = inspector.verdict(request)};
       ioctl(listener, SECCOMP_IOCTL_NOTIF_SEND, &response);
@@ -126,7 +126,8 @@ long Inspector::verdict(const Request& request) try {
   if (ioctl(listener_, SECCOMP_IOCTL_NOTIF_ID_VALID, &request.notice.id) != 0) return shim::kHarmless;
   std::vector<Mapping> all = mappings_of(thread);
   if (sought == Sought::LibcWaits)
-    return divert_waits(thread, memory, parts_of_libc(thread, all, libc), start).value_or(shim::kHarmless);
+    return divert_waits(thread, memory, parts_of_libc(thread, all, libc), start, findings_)
+        .value_or(shim::kHarmless);
   std::vector<Mapping::File> covered;  // their calls are the shim's business
   for (const Mapping& code : all) {
     if (!code.is_anonymous() && (code.holds(libc) || code.holds(announcer) || code.holds(shim)))
@@ -152,7 +153,13 @@ long Inspector::verdict(const Request& request) try {
             library ? library->find_call(sought) : find_call(thread, code, all, from, to, sought))
       return *call;
   }
-  return shim::kHarmless;
+  const auto sets_handlers = [&](const Mapping& code) {
+    return code.executable && !code.is_anonymous() && std::ranges::count(covered, code.file) == 0 &&
+           !is_one_of(code, kSelfContained) && !is_one_of(code, kRestOfLibc) &&
+           find_call(thread, code, all, code.start, code.end, Sought::SignalActions);
+  };
+  const bool seeks_handlers = sought == Sought::SegmentCalls && length == shim::kAllMemory && announcer != 0;
+  return seeks_handlers && std::ranges::any_of(all, sets_handlers) ? shim::kSetsHandlers : shim::kHarmless;
 } catch (const std::bad_alloc&) {
   return request.notice.data.instruction_pointer;
 }

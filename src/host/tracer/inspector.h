@@ -9,6 +9,7 @@
 
 #include "os/fd.h"
 #include "shim/memory/foreign_code.h"
+#include "tracer/findings.h"
 #include "tracer/process.h"
 
 namespace keyspan::tracer {
@@ -23,18 +24,19 @@ class Inspector {
   };
 
   // Returns a pipe that takes requests, or none if there is no room for a thread.
-  static os::Fd start(int listener);
+  static os::Fd start(int listener, Findings findings);
 
  private:
   // The file, its time of last change, the part that is mapped, and what was sought.
   using Version = std::tuple<Mapping::File, int64_t, uint32_t, uint64_t, uint64_t, shim::Sought>;
 
-  explicit Inspector(int listener) : listener_(listener) {}
+  Inspector(int listener, Findings findings) : listener_(listener), findings_(findings) {}
   long verdict(const Request& request);
   std::optional<uint64_t> find_call(pid_t thread, const Mapping& code, std::span<const Mapping> all,
                                     uint64_t start, uint64_t end, shim::Sought sought);
 
   const int listener_;
+  const Findings findings_;
   std::set<Version> harmless_;
 };
 

@@ -13,6 +13,7 @@
 #include "abi/relay_mark.h"
 #include "os/proc.h"
 #include "shim/locks/named_semaphores.h"
+#include "shim/memory/drivers.h"
 #include "shim/proc/absence.h"
 #include "tracer/process.h"
 
@@ -78,7 +79,25 @@ bool may_find_stand_in(pid_t thread, const Look& look) {
   return false;
 }
 
+// Such a file system has no disk.
+bool may_be_on_network(const struct statx& file) { return S_ISREG(file.stx_mode) && file.stx_dev_major == 0; }
+
 }  // namespace
+
+bool is_proc_folder(pid_t thread, int descriptor) { return may_be_proc(thread, {descriptor, "."}); }
+
+bool may_open_network_file(pid_t thread, const programs::SystemCall& call) {
+  const std::optional<Look> look = look_of(thread, call);
+  struct statx file{};
+  return !look || cached_status(thread, *look, file) != 0 || may_be_on_network(file);
+}
+
+bool may_need_review(pid_t thread, int descriptor) {
+  const std::string path = fmt::format("/proc/{}/fd/{}", thread, descriptor);
+  struct statx file{};
+  return statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE, &file) != 0 ||
+         may_be_on_network(file) || shim::may_pin_pages(file);
+}
 
 bool may_find_stand_in(pid_t thread, const programs::SystemCall& call) {
   const std::optional<Look> look = look_of(thread, call);

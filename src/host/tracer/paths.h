@@ -22,4 +22,10 @@ bool may_remove_semaphore(pid_t thread, const programs::SystemCall& call);
 // Whether the thread's node has no process of its own with this pid.
 bool may_be_relay(pid_t thread, std::string_view pid);
 
+bool is_proc_folder(pid_t thread, int descriptor);
+
+// Before an open, and after it, when a driver's device counts too. Neither asks a file's server.
+bool may_open_network_file(pid_t thread, const programs::SystemCall& call);
+bool may_need_review(pid_t thread, int descriptor);
+
 }  // namespace keyspan::tracer

@@ -15,6 +15,7 @@
 #include <fstream>
 
 #include "abi/entry_protocol.h"
+#include "abi/forwarded_files.h"
 #include "abi/pager_protocol.h"
 #include "abi/state_file.h"
 #include "os/pidfd.h"
@@ -58,19 +59,12 @@ std::string path_of(pid_t thread, int descriptor) {
 
 }  // namespace
 
-os::Fd copy_unchecked(pid_t thread, int descriptor) {
+os::Fd copy_descriptor(pid_t thread, int descriptor) {
   os::Fd process(os::open_pidfd(thread));
   if (!process) process = os::Fd(os::open_pidfd(first_thread(thread)));
-  return os::Fd(syscall(SYS_pidfd_getfd, process.get(), descriptor, 0));
-}
-
-bool is_copy_of(const os::Fd& copy, pid_t thread, int descriptor) {
-  return syscall(SYS_kcmp, getpid(), thread, KCMP_FILE, copy.get(), descriptor) == 0;
-}
-
-os::Fd copy_descriptor(pid_t thread, int descriptor) {
-  os::Fd copy = copy_unchecked(thread, descriptor);
-  return is_copy_of(copy, thread, descriptor) ? std::move(copy) : os::Fd();
+  os::Fd copy(syscall(SYS_pidfd_getfd, process.get(), descriptor, 0));
+  return syscall(SYS_kcmp, getpid(), thread, KCMP_FILE, copy.get(), descriptor) == 0 ? std::move(copy)
+                                                                                     : os::Fd();
 }
 
 bool Mapping::is_segment() const { return name.starts_with(fmt::format("/memfd:{}", pager::kFilePrefix)); }
@@ -141,16 +135,6 @@ bool has_asynchronous_handler(pid_t thread) {
   return handled != 0;
 }
 
-bool sets_interrupting_handler(pid_t thread, int signal, uint64_t action) {
-  struct {
-    sighandler_t handler;
-    uint64_t flags;
-  } start{};
-  return action != 0 && std::ranges::count(kSynchronousSignals, signal) == 0 &&
-         peek(thread, action, &start, sizeof start) && start.handler != SIG_DFL && start.handler != SIG_IGN &&
-         (start.flags & SA_RESTART) == 0;
-}
-
 bool is_on_node_of(pid_t thread, pid_t target) {
   return target == -1 ||
          os::ThreadIds(os::open_proc(thread, "ns/pid")).find(static_cast<pid_t>(std::abs(long{target}))) > 0;
@@ -162,8 +146,7 @@ pid_t parent_of(pid_t thread) { return status_field(thread, "\nPPid:"); }
 bool share_memory(pid_t one, pid_t other) { return syscall(SYS_kcmp, one, other, KCMP_VM, 0, 0) == 0; }
 
 bool is_state_file(pid_t thread, int descriptor) {
-  const std::string path = path_of(thread, descriptor);
-  return programs::is_state_file(path) || warden::is_in_mirror(path);
+  return programs::is_state_file(path_of(thread, descriptor));
 }
 
 bool is_mirrored_file(pid_t thread, int descriptor) {
@@ -181,8 +164,9 @@ bool is_pipe(pid_t thread, int descriptor) {
 }
 
 bool may_block(pid_t thread, int descriptor, short event) {
-  const mode_t mode = file_of(thread, descriptor).stx_mode;
-  if (S_ISREG(mode) || S_ISBLK(mode)) return false;
+  const struct statx status = file_of(thread, descriptor);
+  if (S_ISREG(status.stx_mode) || S_ISBLK(status.stx_mode))
+    return spread::may_be_forwarded_pipe(status.stx_ino);
   const os::Fd file = copy_descriptor(thread, descriptor);
   pollfd ready{file.get(), event};
   return !file || ((fcntl(file.get(), F_GETFL) & O_NONBLOCK) == 0 && poll(&ready, 1, 0) == 0);

@@ -57,9 +57,6 @@ bool has_segment(pid_t thread, uint64_t start = 0, uint64_t length = UINT64_MAX)
 bool has_tracer(pid_t thread);
 bool has_asynchronous_handler(pid_t thread);
 
-// Whether an rt_sigaction sets such a handler without SA_RESTART.
-bool sets_interrupting_handler(pid_t thread, int signal, uint64_t action);
-
 // In the kernel's form.
 uint64_t handled_signals(pid_t thread);          // for any signal but those of faults, and libc's own
 bool is_on_node_of(pid_t thread, pid_t target);  // which is as the thread gives it to kill
@@ -74,10 +71,6 @@ bool is_mirrored_file(pid_t thread, int descriptor);
 
 // A pidfd names a process's first thread, which may have ended or have other files. Then this is empty.
 os::Fd copy_descriptor(pid_t thread, int descriptor);
-
-// Its two steps, for a caller that must not close a wrong copy.
-os::Fd copy_unchecked(pid_t thread, int descriptor);
-bool is_copy_of(const os::Fd& copy, pid_t thread, int descriptor);
 
 Mapping::File identity_of(pid_t thread, int descriptor);
 bool is_pipe(pid_t thread, int descriptor);

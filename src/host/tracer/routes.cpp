@@ -6,9 +6,11 @@
 #include <linux/sched.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <csignal>
 
 #include "abi/entry_protocol.h"
 #include "shim/locks/futexes.h"
@@ -41,6 +43,7 @@ constexpr Route kFromAnywhere[] = {
     {SYS_kill},
     {SYS_rt_sigqueueinfo},
     {SYS_getppid},
+    {SYS_prctl, {{0, kAll, PR_SET_CHILD_SUBREAPER}}},
     {SYS_unshare, {{0, CLONE_SYSVSEM, CLONE_SYSVSEM}}},
     {SYS_unshare, {{0, CLONE_NEWIPC, CLONE_NEWIPC}}},
     {SYS_clone, {{0, CLONE_SYSVSEM | CLONE_THREAD, CLONE_SYSVSEM}}},
@@ -60,6 +63,7 @@ constexpr Route kFromExecutables[] = {
     {SYS_wait4},
     {SYS_waitid},
     {SYS_pidfd_open},
+    {SYS_pidfd_send_signal, {{1, kAll, SIGKILL}}},
     {SYS_tgkill, {{2, kAll, 0}}},  // runtimes send their own threads other signals all the time
     {SYS_getpriority},
     {SYS_setpriority},
@@ -67,6 +71,15 @@ constexpr Route kFromExecutables[] = {
     {SYS_sched_getparam},
     {SYS_sched_getaffinity},
     {SYS_sched_setaffinity},
+    {SYS_sched_setscheduler},
+    {SYS_sched_setparam},
+    {SYS_sched_getattr},
+    {SYS_sched_setattr},
+    {SYS_sched_rr_get_interval},
+    {SYS_ioprio_get},
+    {SYS_ioprio_set},
+    {SYS_migrate_pages},
+    {SYS_move_pages},
     {SYS_prlimit64},
     {SYS_getpgid},
     {SYS_getsid},
@@ -91,8 +104,15 @@ constexpr Route kFromExecutables[] = {
     {SYS_faccessat2},
     {SYS_readlink},
     {SYS_readlinkat},
+    {SYS_chdir},
     {SYS_unlink},
     {SYS_unlinkat},
+    {SYS_mkdir},
+    {SYS_mkdirat},
+    {SYS_rmdir},
+    {SYS_link},
+    {SYS_mq_open},
+    {SYS_getdents64},
     {SYS_mmap, {{3, MAP_FIXED, MAP_FIXED}}},
     {SYS_mmap, {{2, PROT_EXEC, PROT_EXEC}}},
     {SYS_mmap, {{3, MAP_SHARED | MAP_ANONYMOUS, MAP_SHARED}, {2, PROT_WRITE, PROT_WRITE}}},
@@ -125,6 +145,7 @@ constexpr Route kFromExecutables[] = {
     {SYS_fcntl, {{1, kAll, F_OFD_SETLKW}}},
     {SYS_fcntl, {{1, kAll, F_SETFL}, {2, O_DIRECT, O_DIRECT}}},
     {SYS_openat2},
+    {SYS_creat},
     {SYS_read},
     {SYS_vmsplice},
     {SYS_sendto, {{3, MSG_ZEROCOPY, MSG_ZEROCOPY}}},

@@ -14,7 +14,7 @@ namespace keyspan::tracer {
 // waits. `cgroup_events` is that file of the programs' cgroup. Needs CAP_SYS_PTRACE. Throws
 // std::system_error.
 // Calls `on_hang_up` once, if the socket `runner` ends first.
-void serve(const os::Fd& listener, const os::Fd& cgroup_events, int runner,
+void serve(const os::Fd& listener, const os::Fd& cgroup_events, const os::Fd& findings, int runner,
            const std::function<void()>& on_hang_up);
 
 }  // namespace keyspan::tracer

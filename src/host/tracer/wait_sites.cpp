@@ -1,5 +1,6 @@
 #include "tracer/wait_sites.h"
 
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -66,31 +67,57 @@ Patch detour_for(const WaitSite& site, uint64_t start, const std::string& code, 
   return detour;
 }
 
+struct Found {
+  size_t function = 0;
+  WaitSite site;
+};
+
+std::vector<Found> decode_sites(const std::vector<Code>& functions, bool has_one_thread) {
+  std::set<uint64_t> fatal;
+  for (const auto& [start, code] : functions) {
+    if (const std::optional<size_t> last = find_last_call(code)) fatal.insert(start + *last);
+  }
+  std::vector<Found> found;
+  for (size_t i = 0; i < functions.size(); ++i) {
+    const auto never_returns = [&](size_t offset) { return fatal.contains(functions[i].start + offset); };
+    for (const WaitSite& site : find_waits_in_function(functions[i].bytes, has_one_thread, never_returns))
+      found.push_back({i, site});
+  }
+  return found;
+}
+
+// Decoding takes most of a first shmat's time. Its result depends only on the functions' bytes and distances,
+// which are the same wherever a library is loaded.
+std::vector<Found> sites_in(const std::vector<Code>& functions, bool has_one_thread, Findings findings) {
+  std::string question = fmt::format("waits {}", has_one_thread);
+  for (const auto& [start, code] : functions)
+    question += fmt::format(" {} {} ", start - functions[0].start, code.size()) + code;
+  if (const std::optional<std::string> known = findings.find(question)) {
+    std::vector<Found> found(known->size() / sizeof(Found));
+    known->copy(reinterpret_cast<char*>(found.data()), known->size());
+    return found;
+  }
+  std::vector<Found> found = decode_sites(functions, has_one_thread);
+  findings.keep(question, {reinterpret_cast<const char*>(found.data()), found.size() * sizeof(Found)});
+  return found;
+}
+
 }  // namespace
 
 std::optional<uint64_t> divert_waits(pid_t thread, const os::Fd& memory, std::span<const Library> libc,
-                                     uint64_t room) {
+                                     uint64_t room, Findings findings) {
   if (char first = 0; pread(memory.get(), &first, 1, room) != 1 || first != kUnused) return std::nullopt;
   const uint64_t entries = room + shim::kDetourRoom;
   std::vector<Code> functions;
   for (const Library& library : libc)
     std::ranges::move(library.functions_with(kFutexNumber), std::back_inserter(functions));
-  std::set<uint64_t> fatal;
-  for (const auto& [start, code] : functions) {
-    if (const std::optional<size_t> last = find_last_call(code)) fatal.insert(start + *last);
-  }
-  const bool has_one_thread = os::threads_of(thread).size() == 1;
-  for (const auto& [start, code] : functions) {
-    const auto never_returns = [&fatal, base = start](size_t offset) {
-      return fatal.contains(base + offset);
-    };
-    for (const WaitSite& site : find_waits_in_function(code, has_one_thread, never_returns)) {
-      if (!detour_for(site, start, code, room, entries).write(memory) ||
-          !Patch{start + site.padding.value_or(site.from)}.add(kJump, room).write(memory))
-        return start + site.call;
-      if (site.padding) Patch{start + site.from}.add<int8_t>(kShortJump, start + *site.padding).write(memory);
-      room += shim::kDetourSize;
-    }
+  for (const auto& [function, site] : sites_in(functions, os::threads_of(thread).size() == 1, findings)) {
+    const auto& [start, code] = functions[function];
+    if (!detour_for(site, start, code, room, entries).write(memory) ||
+        !Patch{start + site.padding.value_or(site.from)}.add(kJump, room).write(memory))
+      return start + site.call;
+    if (site.padding) Patch{start + site.from}.add<int8_t>(kShortJump, start + *site.padding).write(memory);
+    room += shim::kDetourSize;
   }
   return std::nullopt;
 }

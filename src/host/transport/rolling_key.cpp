@@ -5,25 +5,13 @@
 
 #include <string>
 
-#include "transport/fast_gcm.h"
-
 namespace keyspan::transport {
-namespace {
-
-constexpr std::align_val_t kKeyAlignment{64};
-
-}  // namespace
-
-void RollingKey::Erase::operator()(gcm_key_data* key) const {
-  OPENSSL_cleanse(key, sizeof(*key));
-  operator delete(key, kKeyAlignment);
-}
 
 RollingKey::Tag RollingKey::cipher(bool encrypt, uint64_t counter, std::span<const std::byte> context,
                                    std::span<char> text) {
   IMB_MGR* routines = cipher_routines();
   if (const uint64_t run = counter / kDatagramsPerKey; run != run_) {
-    if (!key_) key_.reset(static_cast<gcm_key_data*>(operator new(sizeof(gcm_key_data), kKeyAlignment)));
+    if (!key_) key_ = allocate_gcm_key();
     IMB_AES256_GCM_PRE(routines, secret_.derive(std::to_string(run)).data(), key_.get());
     run_ = run;
   }

@@ -1,11 +1,9 @@
 #pragma once
 
-#include <memory>
 #include <span>
 
 #include "transport/cluster_key.h"
-
-struct gcm_key_data;
+#include "transport/gcm_key.h"
 
 namespace keyspan::transport {
 
@@ -26,14 +24,10 @@ class RollingKey {
                           const Tag& tag);
 
  private:
-  struct Erase {
-    void operator()(gcm_key_data* key) const;
-  };
-
   Tag cipher(bool encrypt, uint64_t counter, std::span<const std::byte> context, std::span<char> text);
 
   uint64_t run_ = UINT64_MAX;
-  std::unique_ptr<gcm_key_data, Erase> key_;
+  GcmKey key_;
   ClusterKey secret_;
 };
 

@@ -10,7 +10,7 @@
 namespace keyspan::transport {
 
 // Raised whenever agents of two releases could not work together.
-inline constexpr uint32_t kProtocolVersion = 7;
+inline constexpr uint32_t kProtocolVersion = 8;
 
 inline constexpr uint16_t kDefaultPort = 7460;
 

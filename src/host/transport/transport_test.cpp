@@ -280,7 +280,7 @@ TEST(Tls, TakesANewKeyAfterEachRunOfRecords) {
   constexpr size_t kOneByteRecord = 23;
   constexpr uint64_t kUpdates = 40;
   uint64_t updates = 0;
-  for (uint64_t sent = 1; sent <= kUpdates * TlsSession::kRecordsPerKey + 1; ++sent, up.clear()) {
+  for (uint64_t sent = 1; sent <= kUpdates * TlsRecords::kRecordsPerKey + 1; ++sent, up.clear()) {
     client.encrypt("x", up);
     updates += up.size() > kOneByteRecord;
     const size_t cut = std::min<size_t>(up.size(), 1 + updates);

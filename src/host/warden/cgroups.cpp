@@ -5,7 +5,6 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
-#include <sys/wait.h>
 
 #include <algorithm>
 
@@ -28,15 +27,6 @@ fs::path cgroup_of(pid_t pid) {
         "the agent cannot see the caller's cgroup; start keyspand outside any container");
   }
   return path.substr(1);
-}
-
-// Reading the file also clears its event.
-bool is_populated(const os::Fd& events_file) {
-  std::array<char, 64> text{};
-  if (!events_file || pread(events_file.get(), text.data(), text.size() - 1, 0) <= 0) {
-    return errno != ENODEV && errno != ENOENT;  // these mean that it was removed
-  }
-  return std::string_view(text.data()).starts_with("populated 1");
 }
 
 bool remove_cgroup(const fs::path& path) { return rmdir(path.c_str()) == 0 || errno == ENOENT; }
@@ -65,6 +55,7 @@ bool remove_old_groups(const fs::path& run_dir) {
 
 Cgroups::Cgroups(os::EventLoop& loop, Control& control, const fs::path& run_dir)
     : loop_(loop), control_(control), root_(cgroup_root()), records_(run_dir / kRecords) {
+  killer_watch_ = loop_.watch(killer_.timer(), EPOLLIN, [this](uint32_t) { killer_.repeat(); });
   remove_old_groups(run_dir);
   fs::create_directory(records_);
 }
@@ -77,24 +68,15 @@ Cgroups::~Cgroups() {
   }
 }
 
-bool kill_members(const os::Fd& cgroup) {
-  const os::Fd kill(openat(cgroup.get(), "cgroup.kill", O_WRONLY | O_CLOEXEC));
-  return kill && write(kill.get(), "1", 1) == 1;
-}
-
-bool runs_guest(pid_t runner) {
-  siginfo_t end{};
-  return waitid(P_PID, runner, &end, WEXITED | WNOHANG | WNOWAIT) == 0;
-}
-
-Cgroups::Hold Cgroups::hold_for(pid_t runner, std::shared_ptr<const SpaceTags::Tag> tag) {
+Cgroups::Hold Cgroups::hold_for(pid_t runner, bool runs_guest, std::shared_ptr<const SpaceTags::Tag> tag) {
   fs::path path = root_ / cgroup_of(runner) / control_.group_name.data();
   if (tag) path += fmt::format("-{}", tag->space.id);
   // Each guest must be able to end by itself.
-  if (runs_guest(runner)) path += fmt::format("-guest{}", runner);
+  if (runs_guest) path += fmt::format("-guest{}", runner);
   auto found = groups_.find(path);
   if (found == groups_.end()) found = groups_.emplace(path, make(path)).first;
   Group& group = *found->second;
+  killer_.end(group.directory);
   ++group.holders;
   group.tag = std::move(tag);
   return {new int(group.directory.get()), [this, &group, path](const int* directory) {
@@ -112,7 +94,7 @@ os::Fd Cgroups::make_lifeline(const Hold& hold) {
   os::Fd theirs(ends[1]);
   Lifeline lifeline{.pipe = os::Fd(ends[0])};
   lifeline.watch =
-      loop_.watch(ends[0], EPOLLHUP, [&group, pipe = ends[0]](uint32_t) { end_lifeline(group, pipe); });
+      loop_.watch(ends[0], EPOLLHUP, [this, &group, pipe = ends[0]](uint32_t) { end_lifeline(group, pipe); });
   group.lifelines.emplace(ends[0], std::move(lifeline));
   return theirs;
 }
@@ -122,7 +104,7 @@ void Cgroups::end_lifeline(Group& group, int pipe) {
   group.lost_tracer |= read(pipe, greeting_and_farewell.data(), greeting_and_farewell.size()) == 1;
   group.lifelines.erase(pipe);
   if (!group.lifelines.empty() || !std::exchange(group.lost_tracer, false)) return;
-  if (!kill_members(group.directory))
+  if (!killer_.begin(group.directory))
     spdlog::error("cannot kill an ended job's programs: {}", strerror(errno));
 }
 
@@ -132,11 +114,8 @@ bool Cgroups::kill_all() const {
   });
 }
 
-// Through a descriptor of its own, so as not to take the event that removes an emptied cgroup.
 bool Cgroups::any_populated() const {
-  return std::ranges::any_of(groups_, [](const auto& entry) {
-    return is_populated(os::Fd(openat(entry.second->directory.get(), "cgroup.events", O_RDONLY | O_CLOEXEC)));
-  });
+  return std::ranges::any_of(groups_, [](const auto& entry) { return has_members(entry.second->directory); });
 }
 
 std::unique_ptr<Cgroups::Group> Cgroups::make(const fs::path& path) {

@@ -6,19 +6,14 @@
 #include <vector>
 
 #include "os/event_loop.h"
+#include "warden/cgroup_killer.h"
 #include "warden/control.h"
 #include "warden/space_tags.h"
 
 namespace keyspan::warden {
 
-// The agent's own children run other nodes' workers.
-bool runs_guest(pid_t runner);
-
 // Where the cgroup v2 hierarchy is mounted. Throws if it is not.
 std::filesystem::path cgroup_root();
-
-// Takes a cgroup's directory. True if each member has then had its SIGKILL.
-bool kill_members(const os::Fd& cgroup);
 
 // Removes the empty cgroups that a dead agent left. False if some still hold processes.
 bool remove_old_groups(const std::filesystem::path& run_dir);
@@ -37,7 +32,7 @@ class Cgroups {
   // The cgroup for programs that `runner` starts. They may start once Control::frozen has been seen false.
   // Each key space has its own, which keeps the tag for as long as it has processes. Throws if it cannot be
   // made.
-  Hold hold_for(pid_t runner, std::shared_ptr<const SpaceTags::Tag> tag);
+  Hold hold_for(pid_t runner, bool runs_guest, std::shared_ptr<const SpaceTags::Tag> tag);
 
   // A scheduler such as Slurm ends a job by killing the members of its cgroup, and overlooks a child cgroup.
   // Each run's tracer is such a member while the run has processes, and holds the descriptor that this
@@ -74,7 +69,7 @@ class Cgroups {
   };
 
   std::unique_ptr<Group> make(const std::filesystem::path& path);
-  static void end_lifeline(Group& group, int pipe);
+  void end_lifeline(Group& group, int pipe);
   void remove_if_unused(std::filesystem::path path);
   std::filesystem::path record(const Group& group) const;
 
@@ -84,6 +79,8 @@ class Cgroups {
   std::filesystem::path records_;  // a symbolic link to each cgroup, for remove_old_groups()
   std::map<std::filesystem::path, std::unique_ptr<Group>> groups_;
   std::vector<std::unique_ptr<Group>> retired_;  // removed, but the warden may be using their descriptors
+  CgroupKiller killer_;
+  os::EventLoop::Watch killer_watch_;
 };
 
 }  // namespace keyspan::warden

@@ -55,6 +55,7 @@ struct Control {
   std::atomic<uint32_t> runs = 0;          // how many `keyspan run` commands are inside
   std::atomic<uint32_t> restored_pid = 0;  // see Warden::pass_pids
   std::atomic<uint32_t> last_pid = 0;      // at the reaper's last look
+  std::atomic<bool> pids_overran = false;  // it has found the cursor beyond the range
   std::atomic<uint32_t> strays_killed = 0;
   std::atomic<uint32_t> hiding_steps = 0;  // rises for as long as hide_freeze() gets anywhere
   std::atomic<uint32_t> thaws = 0;  // shows a freeze that began and ended between two of the agent's looks

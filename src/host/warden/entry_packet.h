@@ -14,13 +14,14 @@
 
 namespace keyspan::warden {
 
-// In the run directory. It greets root with a Welcome that carries the FUSE connection for /proc/sysvipc.
+// In the run directory. It greets root with a Welcome that carries the FUSE connections for /proc/sysvipc and
+// kCopiesPath.
 inline constexpr char kListingsSocket[] = "listings.sock";
 
 struct Packet {
   EntryPacket kind{};
   std::string text;
-  std::array<os::Fd, 4> descriptors;
+  std::array<os::Fd, 5> descriptors;
 };
 
 inline bool send_packet(int socket, EntryPacket kind, std::string_view text = {},

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spawn.h>
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 
@@ -25,16 +26,20 @@ constexpr char kStraysKilled[] =
 }  // namespace
 
 EntryServer::EntryServer(os::EventLoop& loop, const fs::path& run_dir, Control& control, Cgroups& groups,
-                         SpaceTags& tags, FindSpace find_space, AwaitLimits await_limits, Settle settle)
+                         SpaceTags& tags, FindSpace find_space, AwaitLimits await_limits,
+                         RunsGuest runs_guest, ListUnstarted list_unstarted, Settle settle)
     : loop_(loop),
       control_(control),
       groups_(groups),
       tags_(tags),
       find_space_(std::move(find_space)),
       await_limits_(std::move(await_limits)),
+      runs_guest_(std::move(runs_guest)),
+      list_unstarted_(std::move(list_unstarted)),
       settle_(std::move(settle)),
       socket_path_(run_dir / kEntrySocket),
-      shim_(shim_path()) {
+      shim_(shim_path()),
+      findings_(os::must(memfd_create("keyspan-findings", MFD_CLOEXEC), "cannot make a file in memory")) {
   // Inside the node the shim is mounted over this link. Outside, it brings in a program that was handed an
   // insider's environment, as a batch system's tasks are.
   const fs::path preloaded = run_dir / fs::path(kShimPath).filename();
@@ -45,7 +50,7 @@ EntryServer::EntryServer(os::EventLoop& loop, const fs::path& run_dir, Control& 
   fs::create_directories(mirror);
   fs::permissions(mirror.parent_path(), fs::perms::owner_all);
   fs::permissions(mirror, fs::perms{0755});
-  fs::create_directory(run_dir / kMirrorDirectory);
+  for (const char* folder : {kMirrorDirectory, kCopiesDirectory}) fs::create_directory(run_dir / folder);
   for (const char* folder : {kProcListings, kProcLimits}) fs::create_directories(run_dir / kIpcView / folder);
 
   listener_ = os::listen_unix(socket_path_, SOCK_SEQPACKET, 0600);
@@ -120,8 +125,9 @@ void EntryServer::on_knock(const std::shared_ptr<Runner>& runner, const std::str
 
 void EntryServer::admit(Runner& runner, const KeySpace& space) {
   try {
-    runner.tag = runs_guest(runner.pid) ? tags_.tag_for_guest(space, runner.pid) : tags_.tag_for(space);
-    runner.group = groups_.hold_for(runner.pid, runner.tag);
+    const bool runs_guest = runs_guest_(runner.pid);
+    runner.tag = runs_guest ? tags_.tag_for_guest(space, runner.pid) : tags_.tag_for(space);
+    runner.group = groups_.hold_for(runner.pid, runs_guest, runner.tag);
     runner.lifeline = groups_.make_lifeline(runner.group);
   } catch (const std::exception& error) {
     return refuse(runner, error.what());
@@ -139,7 +145,7 @@ void EntryServer::welcome(Runner& runner) {
   runner.welcomed = true;
   runner.strays_before = control_.strays_killed;
   const os::Fd lifeline = std::move(runner.lifeline);
-  std::vector descriptors{control_.reaper, *runner.group, lifeline.get()};
+  std::vector descriptors{control_.reaper, *runner.group, lifeline.get(), findings_.get()};
   if (runner.tag) descriptors.push_back(runner.tag->time_namespace.get());
   const std::string text = fmt::format("{} {}", runner.tag ? runner.tag->space.name : "", shim_);
   if (!send_packet(runner.socket.get(), EntryPacket::Welcome, text, descriptors)) {
@@ -161,6 +167,8 @@ void EntryServer::on_readable(const std::shared_ptr<Runner>& runner) {
     drop(*runner);
     return;
   }
+  if (const std::string names = list_unstarted_(packet->text); !names.empty())
+    send_packet(runner->socket.get(), EntryPacket::Unstarted, names);
   runner->group.reset();
   settle_(runner->tag ? runner->tag->space.id : sysv::kDefaultSpace, [this, weak = std::weak_ptr(runner)] {
     const std::shared_ptr<Runner> waiting = weak.lock();

@@ -17,10 +17,13 @@ class EntryServer {
  public:
   using Settle = decltype(Hooks::settle);
   using FindSpace = decltype(Hooks::find_space);
+  using RunsGuest = decltype(Hooks::runs_guest);
+  using ListUnstarted = decltype(Hooks::list_unstarted);
   using AwaitLimits = decltype(Hooks::await_limits);
 
   EntryServer(os::EventLoop& loop, const std::filesystem::path& run_dir, Control& control, Cgroups& groups,
-              SpaceTags& tags, FindSpace find_space, AwaitLimits await_limits, Settle settle);
+              SpaceTags& tags, FindSpace find_space, AwaitLimits await_limits, RunsGuest runs_guest,
+              ListUnstarted list_unstarted, Settle settle);
   ~EntryServer();
 
   // Call after a thaw.
@@ -70,10 +73,13 @@ class EntryServer {
   SpaceTags& tags_;
   FindSpace find_space_;
   AwaitLimits await_limits_;
+  RunsGuest runs_guest_;
+  ListUnstarted list_unstarted_;
   Settle settle_;
   std::filesystem::path socket_path_;
   std::string shim_;
   std::optional<std::string> refusal_;
+  os::Fd findings_;  // see tracer::Findings
   os::Fd listener_;
   os::EventLoop::Watch listener_watch_;
   std::map<int, std::shared_ptr<Runner>> runners_;  // by socket

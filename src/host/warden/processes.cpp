@@ -34,8 +34,9 @@ pid_t start_namespace(Control& control, int& pidfd) {
 
 void keep_only(std::initializer_list<int> descriptors) {
   close_range(std::max(descriptors) + 1, ~0U, CLOSE_RANGE_UNSHARE);
+  // ThreadSanitizer would take a close() for one in the table that this process has just left.
   for (int descriptor = std::max(descriptors); descriptor >= 0; --descriptor) {
-    if (std::ranges::count(descriptors, descriptor) == 0) close(descriptor);
+    if (std::ranges::count(descriptors, descriptor) == 0) close_range(descriptor, descriptor, 0);
   }
 }
 

@@ -46,12 +46,16 @@ class PidCursor {
 
   uint32_t seen() const { return seen_; }
 
+  // Whether a look since the last call has found it beyond the range.
+  bool take_overrun() { return std::exchange(has_overrun_, false); }
+
   // Rewinds the cursor once it has reached the reserve. Returns when to look again.
   Duration tend() {
     const uint32_t last_pid = get();
     const uint32_t taken = last_pid - std::exchange(seen_, last_pid);
     if (taken >= kBusyPids) nap_ /= 4;
     if (last_pid + 1 - pids_.first > reserve_start_) {
+      has_overrun_ |= !pids_.contains(last_pid);
       rewind();
       has_gone_round_ = true;
       return {};  // counting took the time of a nap
@@ -94,6 +98,7 @@ class PidCursor {
   uint32_t seen_ = 0;
   uint32_t passed_ = 0;
   bool has_gone_round_ = false;
+  bool has_overrun_ = false;
   uint32_t reserve_ = 0;
   uint32_t reserve_start_ = 0;  // its place in the range
   uint32_t looks_ = 0;
@@ -146,6 +151,7 @@ void run_reaper(Control& control) {
     cursor.pass(control.restored_pid);
     const timespec nap{.tv_nsec = cursor.tend().count()};
     control.last_pid = cursor.seen();
+    if (cursor.take_overrun() && !control.pids_overran.exchange(true)) eventfd_write(control.wake_agent, 1);
     ppoll(nullptr, 0, has_programs(control) ? &nap : nullptr, &others);
   }
 }

@@ -165,6 +165,7 @@ class Warden::Impl {
     ipc_namespace_ = open_file("/proc/thread-self/ns/ipc", O_RDONLY);
 
     entry_.emplace(loop, run_dir, *control_, groups_, space_tags_, hooks_.find_space, hooks_.await_limits,
+                   hooks_.runs_guest, hooks_.list_unstarted,
                    [this](KeySpaceId space, std::function<void()> done) {
                      // A program that died with init must hear why, not that all is well.
                      if (control_->ending || has_lost_a_namespace()) on_guard_lost();
@@ -323,6 +324,12 @@ void Warden::extend_lease(Time lease_end) {
 uint32_t Warden::last_pid() const {
   const uint32_t last = impl_->control_->last_pid;
   return impl_->control_->pids.contains(last) ? last : 0;
+}
+
+bool Warden::has_in_range(pid_t pid) const { return impl_->control_->pids.contains(pid); }
+
+bool Warden::take_pid_overrun() const {
+  return impl_->control_->pids_overran && impl_->control_->pids_overran.exchange(false);
 }
 
 void Warden::pass_pids(const std::vector<uint32_t>& highest) const {

@@ -59,6 +59,12 @@ struct Hooks {
                      std::function<void(absl::StatusOr<KeySpace>)> done)>
       find_space;
 
+  // Whether this runner has another node's worker.
+  std::function<bool(pid_t runner)> runs_guest = [](pid_t) { return false; };
+
+  // The text of an EntryPacket::Unstarted.
+  std::function<std::string(const std::string& plan)> list_unstarted = [](const auto&) { return ""; };
+
   // No program enters before the key spaces' limits are known. `done` is called as for `settle`.
   std::function<void(std::function<void()> done)> await_limits = [](const auto& done) { done(); };
 };
@@ -94,6 +100,11 @@ class Warden {
   // its next process gets a later one.
   void pass_pids(const std::vector<uint32_t>& highest) const;
   uint32_t last_pid() const;  // as of some milliseconds ago, or 0 if none has been given out
+
+  bool has_in_range(pid_t pid) const;
+
+  // Whether a pid beyond the range has been given out since the last call. That wakes the loop.
+  bool take_pid_overrun() const;
 
   // Whether any program is running, or any `keyspan run` still waits for its end to be committed.
   bool has_programs() const;

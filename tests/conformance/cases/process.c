@@ -242,19 +242,29 @@ static pid_t use_one_pid(void) {
   return waitpid(OK(child), NULL, 0);
 }
 
-CASE_WITHIN(process, pids_stay_unique_after_wrapping, 300) {
-  enum { kMaxForks = 40000 };
-  pid_t others[] = {AT(0, getpid()), AT(2, getpid()), SPAWN(0, hold()).pid, SPAWN(2, hold()).pid};
-  ON(1) {
-    // One lap: down once, then up past the start.
-    pid_t first = OK(use_one_pid()), previous = first;
-    int wraps = 0;
-    for (int forks = 0; wraps < 2 && (wraps == 0 || previous < first); forks++) {
-      if (forks == kMaxForks) skip("the range of pids is too large to go through");
-      pid_t pid = OK(use_one_pid());
-      for (int i = 0; i < 4; i++) CHECK(pid != others[i]);
-      wraps += pid < previous;
-      previous = pid;
-    }
+// Down once, then up past the start. False if that takes all the forks that are left.
+static bool go_round_the_pids(const pid_t others[4], _Atomic int* forks_left) {
+  pid_t first = OK(use_one_pid()), previous = first;
+  for (int wraps = 0; wraps < 2 && (wraps == 0 || previous < first);) {
+    if (--*forks_left < 0) return false;
+    pid_t pid = OK(use_one_pid());
+    for (int i = 0; i < 4; i++) CHECK(pid != others[i]);
+    wraps += pid < previous;
+    previous = pid;
   }
+  return true;
+}
+
+// Several processes share the lap, since a traced fork mostly waits for turns at a processor.
+CASE_WITHIN(process, pids_stay_unique_after_wrapping, 300) {
+  enum { kMaxForks = 40000, kForkers = 8 };
+  pid_t others[] = {AT(0, getpid()), AT(2, getpid()), SPAWN(0, hold()).pid, SPAWN(2, hold()).pid};
+  _Atomic int* forks_left = mmap(NULL, PAGE, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  CHECK(forks_left != MAP_FAILED);
+  *forks_left = kMaxForks;
+  Task forkers[kForkers];
+  for (int i = 0; i < kForkers; i++) forkers[i] = SPAWN(1, go_round_the_pids(others, forks_left));
+  long laps = 0;
+  for (int i = 0; i < kForkers; i++) laps += join(forkers[i]);
+  if (laps < kForkers) skip("the range of pids is too large to go through");
 }

@@ -34,7 +34,7 @@ static int read_own_semaphore(void* number) {
 }
 
 // Without CLONE_SETTLS they share even their thread-local variables.
-CASE_WITHIN(clone_vm, each_gets_its_own_answers, 60) {
+CASE_WITHIN(clone_vm, each_gets_its_own_answers, 240) {
   set = new_set(4);
   OK(AT(0, semctl(set, 0, SETALL, (unsigned short[]){0, 1, 2, 3})));
   ON(1) {

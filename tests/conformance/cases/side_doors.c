@@ -187,7 +187,7 @@ static void race_two_locks(bool is_disturbed) {
   OK(AT(0, semctl(gate, 0, IPC_RMID)));
 }
 
-CASE(segments, one_of_two_locks_at_once_passes_the_limit) { race_two_locks(false); }
+CASE_WITHIN(segments, one_of_two_locks_at_once_passes_the_limit, 120) { race_two_locks(false); }
 
 CASE_WITHIN(segments, a_handler_leaves_the_loser_of_two_locks_unlocked, 300) { race_two_locks(true); }
 

@@ -401,7 +401,7 @@ TEST_F(DeadWriter, LosesNothingThatItReleased) {
   rejects("P4 SIGBUS");
 }
 
-TEST_F(DeadWriter, LosesAReleasedPageOnlyAfterItsCueAndWithoutStrictSaves) {
+TEST_F(DeadWriter, LosesAReleasedPageOnlyWithoutStrictSaves) {
   history().assumed.strict_saves = false;
   for (int turn = 1; turn <= 3; ++turn) {
     load(0, 20 * turn, 1, 0);
@@ -409,8 +409,6 @@ TEST_F(DeadWriter, LosesAReleasedPageOnlyAfterItsCueAndWithoutStrictSaves) {
     send(0, 20 * turn + 10, turn);
     receive(2, 20 * turn + 15, turn);
   }
-  rejects("P4 SIGBUS");
-  load(0, 90, 1, 0);
   accepts();
   history().assumed.strict_saves = true;
   rejects("P4 SIGBUS");

@@ -24,7 +24,7 @@ struct Assumptions {
   Nanos skew = 20'000;              // the most that two clocks differ
   Nanos save_within = kSecond;      // a page left alone this long, with no fault, is saved
   Nanos wake_within = 5 * kSecond;  // a sleeper that could go on this long, with no fault, has woken
-  bool strict_saves = true;         // a release saves its whole node's pages, and none is foreseen
+  bool strict_saves = true;         // a release saves its whole node's pages
 };
 
 struct History {

@@ -31,11 +31,11 @@ std::vector<DeadNode> dead_nodes(const History& history) {
 }
 
 // The start of its last releasing call that returned.
-Nanos last_release(const Process& process, bool taking_counts = false) {
+Nanos last_release(const Process& process) {
   Nanos start = 0;
   for (const Record& record : process.records) {
-    const bool releases = record.kind == Kind::Release || record.kind == Kind::Send ||
-                          (taking_counts && record.kind == Kind::Acquire);
+    const bool releases =
+        record.kind == Kind::Release || record.kind == Kind::Send || record.kind == Kind::Acquire;
     if (record.succeeded() && releases) start = record.start;
   }
   return start;
@@ -52,52 +52,14 @@ bool certainly_saved(const History& history, const DeadNode& node, Nanos release
   return write.end <= released || has_rested(history, node, write.end);
 }
 
-bool synchronizes(const Record& record) {
-  return record.kind == Kind::Acquire || record.kind == Kind::Release || record.kind == Kind::Send ||
-         record.kind == Kind::Receive;
-}
-
-// An access, or a call other than a release, is a cue. A node may ask ahead for a page that it has twice
-// written between the same cue and the next call. These are the pages of the cues that its processes have
-// given since their last release.
-std::set<uint32_t> foreseen_pages(const History& history, const DeadNode& node) {
-  using Cue = std::pair<Kind, uint32_t>;
-  std::map<Cue, std::map<uint32_t, int>> times;
-  std::set<Cue> open;
-  for (const Process* process : node.processes) {
-    const Nanos released = last_release(*process);
-    std::map<Cue, std::set<uint32_t>> interval;
-    for (const Record& record : process->records) {
-      if (synchronizes(record)) interval.clear();
-      const Cue cue{is_write(record) ? Kind::Store : record.kind, record.object};
-      for (auto& [earlier, written] : interval) {
-        if (is_write(record) && written.insert(record.object).second) ++times[earlier][record.object];
-      }
-      if (record.kind == Kind::Release || record.kind == Kind::Send) continue;
-      interval.try_emplace(cue);
-      const bool given_back = record.returned() && has_rested(history, node, record.end);
-      if (record.start >= released && !given_back) open.insert(cue);
-    }
-  }
-  std::set<uint32_t> pages;
-  for (const Cue& cue : open) {
-    for (const auto& [page, count] : times[cue]) {
-      if (count >= 2) pages.insert(page);
-    }
-  }
-  return pages;
-}
-
 // For each watched page that may be lost, the time from which it may be.
 std::map<uint32_t, Nanos> pages_at_risk(const History& history, const std::vector<DeadNode>& dead) {
   std::map<uint32_t, Nanos> at_risk;
   for (const DeadNode& node : dead) {
-    const bool strict = history.assumed.strict_saves;
-    std::set<uint32_t> pages = strict ? std::set<uint32_t>() : foreseen_pages(history, node);
-    Nanos by_any = 0;
-    for (const Process* process : node.processes) by_any = std::max(by_any, last_release(*process, true));
+    std::set<uint32_t> pages;
+    Nanos released = 0;
+    for (const Process* process : node.processes) released = std::max(released, last_release(*process));
     for (const Process* process : node.processes) {
-      const Nanos released = strict ? by_any : last_release(*process);
       for (const Record& record : process->records) {
         if (is_write(record) && !certainly_saved(history, node, released, record))
           pages.insert(record.object);
@@ -109,6 +71,18 @@ std::map<uint32_t, Nanos> pages_at_risk(const History& history, const std::vecto
     }
   }
   return at_risk;
+}
+
+// A dead node that has written a lazy segment may have had any of its pages.
+Nanos lazy_risk(const std::vector<DeadNode>& dead) {
+  Nanos since = kNever;
+  for (const DeadNode& node : dead) {
+    const auto has_written = [](const Process* process) {
+      return std::ranges::any_of(process->records, is_write);
+    };
+    if (std::ranges::any_of(node.processes, has_written)) since = std::min(since, node.last_sign_of_life);
+  }
+  return since;
 }
 
 // The writes to such a page are not known, only who may have made them.
@@ -144,6 +118,7 @@ void check_memory(Order& order, Findings& findings) {
 void check_lost_pages(const History& history, Findings& findings) {
   const std::vector<DeadNode> dead = dead_nodes(history);
   const std::map<uint32_t, Nanos> at_risk = pages_at_risk(history, dead);
+  const Nanos any_since = history.assumed.strict_saves ? kNever : lazy_risk(dead);
   for (const Process& process : history.processes) {
     for (const Record& record : process.records) {
       if (record.error != kBusError || !record.returned() || record.kind == Kind::ProbePage) continue;
@@ -151,7 +126,7 @@ void check_lost_pages(const History& history, Findings& findings) {
       const Nanos since = !record.watched()       ? unwatched_risk(history.plan, record.object, dead)
                           : risk == at_risk.end() ? kNever
                                                   : risk->second;
-      if (record.end + history.assumed.skew < since) {
+      if (record.end + history.assumed.skew < std::min(since, any_since)) {
         findings.add("P4 SIGBUS for a page that no dead node had out for writing", describe(process, record));
       }
     }

@@ -191,7 +191,11 @@ void LeaseClient::receive(const MapNews& news) {
   if (copy_.has_gap()) hello_at_ = std::min(hello_at_, context_.now() + retry() / 3);
   if (!change) return;
   for (const NodeId node : change->members) {
-    if (const Member* member = map().find(node)) outsiders_.note(member->address);
+    const Member* member = map().find(node);
+    if (member == nullptr) continue;
+    outsiders_.note(member->address);
+    // Its expulsion waits only for the leader to hear that this map is here.
+    if (member->incarnation != kNoIncarnation && member->expulsion == Expulsion::ProgramsGone) renew_soon();
   }
   if (!change->members.empty()) {
     // Another node may reverse what a request has done, and a resend would then do it again.
@@ -371,7 +375,9 @@ bool LeaseClient::ward_is_silent() const {
 void LeaseClient::watch() {
   const Time now = context_.now();
   beat_at_ = now + kBeat;
-  if (watcher_ != kNoNode) context_.post.send(map().find(watcher_)->address, Beat{context_.self.node});
+  if (watcher_ != kNoNode)
+    context_.post.send(map().find(watcher_)->address,
+                       Beat{context_.self.node, ++beats_, context_.clock.real()});
   const Duration silence = now - ward_heard_at_;
   if (!ward_is_silent()) return;
   // Once the leader has had time to look, the ward is evidently alive, and only the path here is broken.
@@ -411,6 +417,8 @@ bool LeaseClient::is_settled(const Request& request) const {
       return member == nullptr || member->forgotten;
     case Request::Kind::Unreachable:
     case Request::Kind::Head:
+    case Request::Kind::Relieve:
+    case Request::Kind::CancelRelief:
       break;  // its sender repeats it
   }
   return true;

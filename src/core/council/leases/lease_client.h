@@ -46,6 +46,8 @@ class LeaseClient {
   const ClusterMap& map() const { return copy_.map(); }
   std::optional<Address> leader() const;  // if it was heard lately
   const Voters& voters() const { return voters_; }
+  NodeId ward() const { return ward_; }
+  NodeId watcher() const { return watcher_; }
   bool is_in_crowd() const { return nodes_ > kCrowd; }
   // The addresses at which a council may be found.
   std::vector<Address> council_addresses() const;
@@ -123,6 +125,7 @@ class LeaseClient {
   Time ward_heard_at_;
   Time ward_reported_at_ = kLongAgo;
   Time beat_at_;
+  uint64_t beats_ = 0;
 
   std::deque<Doubt> doubts_;
   absl::btree_set<Request> requests_;

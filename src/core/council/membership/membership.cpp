@@ -218,25 +218,34 @@ std::optional<Member> Membership::review(NodeId node, Member member, Contact& co
       !contact.hello || (member.incarnation == kNoIncarnation &&
                          (contact.hello->renew != kNoIncarnation || contact.hello->version == 0));
   const bool suspected = contact.silent || !in_favour(contact) || (member.suspected && unaware);
+  const bool was_in_doubt = member.is_in_doubt();
   if (suspected && !member.suspected) {
-    contact.suspected_in = delta.version;
-    contact.suspected_at = context_.now();
     spdlog::warn("council: {} is suspected: {}", member.name,
                  contact.replaced    ? describe(Expulsion::Replaced)
                  : contact.forgotten ? describe(Expulsion::Forgotten)
                  : contact.silent    ? contact.doubt
                                      : describe(Expulsion::Unreachable));
   } else if (!suspected && member.suspected) {
-    contact.suspected_in = 0;
     spdlog::info("council: {} answers again", member.name);
   }
   member.suspected = suspected;
 
   if (member.incarnation != kNoIncarnation) {
-    if (suspected && context_.now() - contact.suspected_at > ledger_.map().settings.lease / 2)
+    if (contact.hello && contact.hello->ended == member.incarnation)
+      member.expulsion = Expulsion::ProgramsGone;
+    if (!member.is_in_doubt()) {
+      contact.suspected_in = 0;
+      return member;
+    }
+    if (!was_in_doubt) {
+      contact.suspected_in = delta.version;
+      contact.suspected_at = context_.now();
+    }
+    if (context_.now() - contact.suspected_at > ledger_.map().settings.lease / 2)
       overdue_map_ = std::max(overdue_map_, contact.suspected_in);
-    member.expulsion = grounds(member, contact);
-    if (member.expulsion == Expulsion::None) return member;
+    const Expulsion expulsion = grounds(member, contact);
+    if (expulsion == Expulsion::None) return member;
+    member.expulsion = expulsion;
     KS_PROBE("council: node expelled");
     needed_map_ = std::max(needed_map_, contact.suspected_in);
     spdlog::warn("council: {} (incarnation {}) is expelled: {}", member.name, member.incarnation,
@@ -267,18 +276,19 @@ bool Membership::may_run(const Contact& contact) const {
 bool Membership::all_that_run_have(MapVersion version) const {
   return std::ranges::all_of(ledger_.map().members, [&](const auto& entry) {
     const Contact& contact = *roster_.find(entry.first);
-    return entry.second.incarnation == kNoIncarnation || contact.has_map(version) || !may_run(contact);
+    return entry.second.incarnation == kNoIncarnation || entry.second.expulsion == Expulsion::ProgramsGone ||
+           contact.has_map(version) || !may_run(contact);
   });
 }
 
 // An expulsion shows the node's processes dead, and a pipe can take that news to any program. So every node
-// that runs programs must first know of the suspicion. Its calls then carry that to their homes, where they
-// wait for the undo.
+// that runs programs must first know that the node is in doubt. Its calls then carry that to their homes,
+// where they wait for the undo.
 Expulsion Membership::grounds(const Member& member, const Contact& contact) const {
-  if (contact.hello && contact.hello->ended == member.incarnation) return Expulsion::ProgramsGone;
+  const bool are_gone = member.expulsion == Expulsion::ProgramsGone;
+  if ((!are_gone && may_run(contact)) || !all_that_run_have(contact.suspected_in)) return Expulsion::None;
+  if (are_gone) return Expulsion::ProgramsGone;
   const Time now = context_.now();
-  if (!member.suspected || may_run(contact) || !all_that_run_have(contact.suspected_in))
-    return Expulsion::None;
   if (contact.replaced) return Expulsion::Replaced;
   if (contact.forgotten) return Expulsion::Forgotten;
   if (now < contact.shunned_until) return Expulsion::Unreachable;
@@ -295,6 +305,7 @@ void Membership::admit(Member& member, Contact& contact, Delta& delta) {
   member.pids = *pids;
   member.expulsion = Expulsion::None;
   contact.leased_at = context_.now();
+  contact.suspected_in = 0;
   contact.hello->vacant = false;
   contact.refusal.clear();
   spdlog::info("council: {} is admitted as incarnation {}", member.name, member.incarnation);

@@ -73,7 +73,7 @@ void Roster::update() {
                        .known_since = now,
                        .heard_at = now - renewal_interval(ledger_.map().settings.lease),
                        .silent = member.suspected,
-                       .suspected_in = member.suspected ? ledger_.map().version : 0,
+                       .suspected_in = member.is_in_doubt() ? ledger_.map().version : 0,
                        .suspected_at = now,
                        .leased_at = now,
                        .forgotten = member.forgotten};

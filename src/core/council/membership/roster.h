@@ -23,7 +23,7 @@ struct Contact {
   const char* doubt = "";  // why, for the log
   Time probe_at = kLongAgo;
   bool silent = false;
-  MapVersion suspected_in = 0;  // unless 0, every map from this one on suspects it
+  MapVersion suspected_in = 0;  // unless 0, every map from this one on has it in doubt
   Time suspected_at;
 
   Time served_at = kLongAgo;  // when a Hello of its was last taken up

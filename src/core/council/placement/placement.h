@@ -67,8 +67,8 @@ bool undo_repairs(ClusterMap& map, FormerChains& former);
 void redirect(ClusterMap& map, const std::vector<Refusal>& refusals, const FullNodes& full,
               const Domains& returning = {});
 
-// Publishes the moves that empty draining nodes and part copies that share a domain. Shards that are moving
-// or waiting are left alone.
+// Publishes the moves that empty draining or relieved nodes, and part copies that share a domain. Shards that
+// are moving or waiting are left alone.
 void evict_misfits(ClusterMap& map, const FullNodes& full, const Domains& returning = {});
 
 // Likewise, and those that even out the load.

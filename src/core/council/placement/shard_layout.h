@@ -52,7 +52,7 @@ class ShardLayout {
   struct Node {
     NodeId id = kNoNode;
     int domain = 0;
-    bool draining = false;
+    bool draining = false;  // or relieved
     bool full = false;
     int seats = 0;
     int partners = 0;

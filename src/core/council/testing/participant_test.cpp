@@ -141,6 +141,23 @@ TEST_P(Council, NoNodeRunsProgramsUnawareOfASuspectThatIsExpelled) {
   EXPECT_EQ(cluster.expulsions(), 0);
 }
 
+TEST_P(Council, NoNodeRunsProgramsUnawareOfAnEndThatWasReported) {
+  TestCluster& cluster = boot();
+  const Origin victim{cluster.agent(4).incarnation, cluster.agent(4).id};
+  cluster.deaf_to_maps = 3;
+  cluster.agent(4).end_programs();
+  const auto stands = [&](Standing standing) { return cluster.agent(0).map().standing(victim) == standing; };
+  ASSERT_TRUE(cluster.run_until([&] { return !stands(Standing::Trusted); }, 1s));
+  EXPECT_TRUE(stands(Standing::Suspected));
+  EXPECT_FALSE(cluster.agent(0).map().find(victim.node)->suspected) << "its shards need not move";
+  ASSERT_TRUE(cluster.run_until([&] { return stands(Standing::Expelled); }, 8s));
+  ASSERT_EQ(cluster.agent(3).map().standing(victim), Standing::Trusted);
+  EXPECT_LT(cluster.agent(3).lease_ends, cluster.agent(3).now());
+  cluster.deaf_to_maps.reset();
+  ASSERT_TRUE(cluster.settles());
+  EXPECT_EQ(cluster.expulsions(), 0);
+}
+
 TEST_P(Council, MostNodesAreExpelledInTheEndIfTheyStayAway) {
   TestCluster& cluster = boot({.nodes = 8});
   for (int machine = 3; machine < 8; ++machine) cluster.crash(machine);
@@ -380,7 +397,7 @@ TEST_P(Council, NodeCutOffFromTheLeaderAloneKeepsItsLease) {
   cluster.run(5s);
   const size_t sent = cluster.machines[4].messages_sent;
   cluster.run(10s);
-  EXPECT_LE(cluster.machines[4].messages_sent - sent, 221U);  // beats and renewals, with no detour
+  EXPECT_LE(cluster.machines[4].messages_sent - sent, 241U);  // beats, renewals and echoes, with no detour
 }
 
 TEST_P(Council, ProgramsGoneGivesANewIncarnationAtOnce) {

@@ -5,14 +5,15 @@
 namespace keyspan::pages {
 namespace {
 
-constexpr Duration kRetry = 100ms;
+constexpr Duration kLostPageRetry = 100ms;
 
 }  // namespace
 
 bool LostWaits::add(const Fault& fault, const Origin& holder, Time now) {
-  if (now >= deadlines_.try_emplace(holder, now + patience_).first->second) return false;
+  const Time first = first_faults_.try_emplace(holder, now).first->second;
+  if (now - first >= std::min(patience_, fault.lost_wait)) return false;
   KS_PROBE("pages: a fault waits for an expelled holder");
-  if (faults_.empty()) retry_at_ = now + kRetry;
+  if (faults_.empty()) retry_at_ = now + kLostPageRetry;
   faults_.push_back(fault);
   return true;
 }

@@ -31,7 +31,7 @@ class LostWaits {
 
  private:
   Duration patience_;
-  absl::btree_map<Origin, Time> deadlines_;
+  absl::btree_map<Origin, Time> first_faults_;
   std::vector<Fault> faults_;
   Time retry_at_;
 };

@@ -5,8 +5,10 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/planted_bug.h"
 #include "base/probe.h"
 #include "pages/directory/extent_record.h"
+#include "pages/directory/last_effects.h"
 #include "pages/directory/page_snapshots.h"
 #include "pages/hot/heat.h"
 
@@ -59,8 +61,9 @@ class Directory final : public Machine {
     std::set<SegmentId> cleared;  // segments from before the loss, whose pages here have begun again as zeros
     std::map<ExtentId, PageSet>
         only_read;  // resident pages of extents that need no record, for `ipcs` to count
+    LastEffects effects;
 
-    KS_FIELDS(lost_at, last_grant, extents, heat, retired, suspects, cleared, only_read)
+    KS_FIELDS(lost_at, last_grant, extents, heat, retired, suspects, cleared, only_read, effects)
   };
 
   void check_invariants() const {
@@ -77,7 +80,7 @@ class Directory final : public Machine {
   }
 
   ExtentRecord::StepContext context_of(const ExtentId& extent, Step& step) {
-    return {extent, step, state_.last_grant, state_.heat};
+    return {extent, step, state_.last_grant, state_.heat, state_.suspects};
   }
 
   // Ends a change to a record, and returns the one after it.
@@ -121,6 +124,8 @@ class Directory final : public Machine {
       return step.notify(from, encode_notice(RemoteExecResult{exec.token}));
     }
     extent = state_.extents.try_emplace(id).first;
+    if (exec.execution.stores() && !KS_PLANTED_BUG("untraced-store"))
+      state_.effects.add(from.incarnation, extent->second.space(), exec.sent);
     const bool contended = !is_pinned() && !extent->second.written_by(from.node).has(place);
     if (contended) state_.heat.count_conflict(id.segment, exec.page, from.node, 1, step.wall);
     extent->second.exec(
@@ -183,7 +188,14 @@ class Directory final : public Machine {
   void run(const Origin& from, const Insist& insist, Step& step) {
     auto extent = state_.extents.find(insist.extent);
     if (extent == state_.extents.end()) return;
-    extent->second.insist(from, insist.pages);
+    extent->second.insist(from, insist.pages, step.moment);
+    advance(extent, step);
+  }
+
+  void run(const Origin& from, const Alive& alive, Step& step) {
+    auto extent = state_.extents.find(alive.extent);
+    if (extent == state_.extents.end()) return;
+    extent->second.on_alive(from, alive, step.moment);
     advance(extent, step);
   }
 
@@ -199,8 +211,14 @@ class Directory final : public Machine {
     if (returned.rights.any()) step.notify(from, encode_notice(Saved{}));
     auto extent = state_.extents.find(returned.extent);
     if (extent == state_.extents.end()) return;
+    if (returned.changed.any()) state_.effects.add(from.incarnation, extent->second.space(), returned.sent);
     extent->second.take_back(from, returned, step);
     advance(extent, step);
+  }
+
+  void run(const Origin& from, const Overtaking& overtaking, Step& step) {
+    state_.effects.add(from.incarnation, overtaking.space, overtaking.until);
+    step.notify(from, encode_notice(Saved{}));
   }
 
   // A successor proves that the earlier incarnation was expelled, even if this shard has yet to be told.
@@ -212,6 +230,7 @@ class Directory final : public Machine {
     auto extent = state_.extents.find(handed.extent);
     if (extent == state_.extents.end()) return;
     extent->second.expel({handed.incarnation, from.node}, step.map_version);
+    if (handed.changed.any()) state_.effects.add(handed.incarnation, extent->second.space(), kNever);
     extent->second.hand_back(from.node, handed, step);
     advance(extent, step);
   }
@@ -228,6 +247,7 @@ class Directory final : public Machine {
     }
     step.notify(from, encode_notice(Done{clear.token, static_cast<uint64_t>(std::distance(extent, end))}));
     for (; extent != end; extent = advance(extent, step)) {
+      state_.effects.add(from.incarnation, extent->second.space(), clear.sent);
       extent->second.clear(from, clear.token, extent->first.clip(clear.range));
     }
   }
@@ -250,6 +270,18 @@ class Directory final : public Machine {
          extent != state_.extents.end() && extent->first.segment == segment; extent = advance(extent, step))
       extent->second.recover(recover, asked_after, context_of(extent->first, step), findings.report);
     if (findings.report.later_losses != 0) findings.report.clocks[shard_] = step.wall;
+    step.notify(from, encode_notice(std::move(findings)));
+  }
+
+  void run(const Origin& from, const Trace& trace, Step& step) {
+    const SpaceTag space = tag_of(account_of(0, trace.segment.space));
+    Findings findings{trace.token};
+    for (const auto& [id, record] : state_.extents) {
+      if (record.space() == space) record.add_traces(id.segment == trace.segment.id, findings.report);
+    }
+    for (const Origin& writer : trace.writers)
+      findings.report.traces[writer].effects_until = state_.effects.in(writer.incarnation, space);
+    findings.report.lost_shards = trace.segment.born < state_.lost_at ? 1 : 0;
     step.notify(from, encode_notice(std::move(findings)));
   }
 

@@ -10,11 +10,11 @@ namespace keyspan::pages {
 // what it knows of whose data a guess would put at risk.
 class History {
  public:
-  PageSet written() const;
+  const PageSet& written() const { return written_; }
   PageSet written_by_others(NodeId node) const;
 
-  // Pages that hold nobody's data. In a lazy segment, also those that hold this node's.
-  PageSet safe_to_guess(SegmentId segment, NodeId node) const;
+  // Pages that hold nobody's data. In a lazy segment, all.
+  PageSet safe_to_guess(SegmentId segment) const;
 
   Provenance on_grant(const Origin& to, const PageSet& pages, Access access);
 
@@ -29,7 +29,7 @@ class History {
 
   bool blank() const { return last_writers_.empty(); }
 
-  KS_FIELDS(last_writers_, shared_, absent_)
+  KS_FIELDS(last_writers_, written_, shared_, joined_, absent_)
 
  private:
   // Pages that a node has dropped.
@@ -42,8 +42,12 @@ class History {
     KS_FIELDS(unchanged, changed_once, subscribed)
   };
 
+  PageSet saved_with(unsigned place) const;
+
   absl::btree_map<NodeId, PageSet> last_writers_;  // of each page that may hold anyone's data, zeros included
+  PageSet written_;                                // all of those
   PageSet shared_;                                 // given to another node since they were last written
+  PageSet joined_;                                 // last saved together with the page before
   absl::btree_map<Origin, Absence> absent_;
 };
 

@@ -7,6 +7,7 @@ namespace {
 
 constexpr int kTripsOfARecall = 2;  // with its wait for the reader's dwell time
 constexpr int kTripsWorthCopies = 4;
+constexpr int kMostTripsLost = 8;  // remembered, or a few loads in a row would start copies that do not pay
 constexpr unsigned kCopies = 64;
 
 }  // namespace
@@ -26,7 +27,7 @@ void Pins::on_result(const Fault& fault, const RemoteExecResult& result, Time no
   Pin& pin = pins_.at({fault.segment, fault.page});
   const bool had_stored = std::exchange(pin.stored, result.effect.stored);
   if (pin.stored || result.contended || result.waiting_since || result.awaited) {
-    pin.trips_to_gain = std::max(pin.trips_to_gain - kTripsOfARecall, 0);
+    pin.trips_to_gain = std::max(pin.trips_to_gain - kTripsOfARecall, -kMostTripsLost);
   } else if (!had_stored && ++pin.trips_to_gain == kTripsWorthCopies) {
     pin.trips_to_gain = 0;
     pin.copies_left = kCopies;

@@ -6,7 +6,7 @@
 namespace keyspan::pages {
 namespace {
 
-constexpr Duration kMemory = 1s;
+constexpr Duration kVisitMemory = 1s;
 constexpr int kClockTolerance = 64;  // the shard's clock may lose one part in this many
 
 }  // namespace
@@ -93,9 +93,9 @@ void RemoteExecutor::on_grant(const Holding& holding, const Moment& moment) {
 
 void RemoteExecutor::sweep(Time now) {
   if (now < next_sweep_) return;
-  next_sweep_ = now + kMemory;
-  pins_.forget_before(now - kMemory);
-  absl::erase_if(paces_, [&](const auto& entry) { return now > entry.second.last_seen() + kMemory; });
+  next_sweep_ = now + kVisitMemory;
+  pins_.forget_before(now - kVisitMemory);
+  absl::erase_if(paces_, [&](const auto& entry) { return now > entry.second.last_seen() + kVisitMemory; });
 }
 
 void RemoteExecutor::on_pinned(Holding& holding, const PageSet& pages, const Moment& moment) {
@@ -118,12 +118,12 @@ ShardId RemoteExecutor::home_of(const Fault& fault) const {
 }
 
 void RemoteExecutor::send(const Fault& fault, RemoteExecution execution) {
-  KS_CHECK(x86::well_formed(execution.program, execution.registers));
+  KS_CHECK(execution.well_formed());
   ++stats_.remote_execs;
   open_[++last_token_] = fault;
   const bool may_park = x86::has_loop(execution.program);
   if (may_park) parkable_[last_token_] = clock_.now() + kLongestPark;
-  const bool stores = x86::stores(execution.program);
+  const bool stores = execution.stores();
   const Heard heard = heard_[home_of(fault)];
   if (execution.variables_read) {
     const Duration since = *execution.variables_read - heard.at;

@@ -7,7 +7,7 @@ namespace {
 
 void answer(RemoteThreads::RemoteThread& remote_thread, const x86::Effect& effect, bool awaited, Step& step) {
   RemoteExec& exec = remote_thread.exec;
-  exec.execution.registers.constants.clear();
+  if (exec.execution.script.empty()) exec.execution.registers.constants.clear();
   step.notify(remote_thread.origin,
               encode_notice(RemoteExecResult{exec.token, std::move(exec.execution.registers), effect,
                                              exec.waiting_since, awaited, step.moment, remote_thread.pinned,
@@ -83,7 +83,7 @@ x86::Effect RemoteThreads::execute(RemoteThread& remote_thread, std::span<char, 
                                    const Moment& now) {
   RemoteExec& exec = remote_thread.exec;
   RemoteExecution& execution = exec.execution;
-  x86::EarlyLoads early;
+  x86::EarlyLoads early{.changed = x86::Grains().set()};
   // Only its first run may use them, since that one may see a change.
   if (const std::optional<Time> read = std::exchange(execution.variables_read, {}))
     early = {execution.variables,
@@ -91,8 +91,10 @@ x86::Effect RemoteThreads::execute(RemoteThread& remote_thread, std::span<char, 
   const auto changes = changes_.find(exec.page);
   std::array<char, kPageSize> before;
   if (changes != changes_.end()) std::ranges::copy(page, before.begin());
-  const x86::Effect effect = x86::run(execution.program, execution.registers, execution.page_address, page,
-                                      remote_thread.next, watched, early);
+  const x86::Effect effect = execution.script.empty()
+                                 ? x86::run(execution.program, execution.registers, execution.page_address,
+                                            page, remote_thread.next, watched, early)
+                                 : x86::play(execution.script, execution.registers, page, early.changed);
   if (changes != changes_.end() && effect.changed) changes->second.add(before, page, now);
   return effect;
 }

@@ -10,9 +10,9 @@ constexpr unsigned kMostVisits = 2;
 
 // In sections.
 constexpr int kToVisit = 3;
-constexpr int kMostCredit = 16;
+constexpr int kMostSectionCredit = 16;
 constexpr int kFailure = 4;
-constexpr int kLongestRest = 1024;
+constexpr int kLongestSectionRest = 1024;
 
 }  // namespace
 
@@ -51,7 +51,7 @@ void ShortSections::on_lone_page(SegmentId segment) {
 
 void ShortSections::on_other_use(SegmentId segment) {
   int& credit = segments_[segment].credit;
-  if (credit > -kMostCredit) credit -= kFailure;
+  if (credit > -kMostSectionCredit) credit -= kFailure;
 }
 
 void ShortSections::end(uint32_t thread) {
@@ -63,12 +63,12 @@ void ShortSections::end(uint32_t thread) {
   auto& [credit, rest] = found->second;
   if (section.fetched) {
     credit -= kFailure;
-    if (credit < kToVisit) credit = -std::exchange(rest, std::min(4 * rest, kLongestRest));
+    if (credit < kToVisit) credit = -std::exchange(rest, std::min(4 * rest, kLongestSectionRest));
   } else if (!section.took_over) {
     --credit;
   } else if (section.visits == 1) {
-    credit = std::min(credit + 1, kMostCredit);
-    if (credit == kMostCredit) rest = kShortestRest;
+    credit = std::min(credit + 1, kMostSectionCredit);
+    if (credit == kMostSectionCredit) rest = kShortestRest;
   }
 }
 

@@ -6,6 +6,20 @@ namespace {
 constexpr size_t kMostFills = 12;
 constexpr uint64_t kSeenPerGuess = 8;
 
+constexpr unsigned kSampledPages = 16;
+constexpr unsigned kSampleStride = 17;  // shares no factor with the usual strides of programs
+
+// The thread waits meanwhile, and reading a whole extent takes as long as writing it did. So a long run is
+// only sampled, at other places in each extent. Any 16 extents in a row have a sample at every place.
+bool shows_data(Holdings& holdings, SegmentId segment, PageRange step) {
+  if (step.count < kExtentPages) return holdings.show_data(segment, step);
+  const uint64_t start = step.first / kExtentPages * kSampledPages;
+  for (uint64_t sample = start; sample < start + kSampledPages; ++sample) {
+    if (!holdings.show_data(segment, {step.first + sample * kSampleStride % kExtentPages, 1})) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 PageRange Fills::allow(const Fault& fault, Holdings& holdings) {
@@ -14,7 +28,7 @@ PageRange Fills::allow(const Fault& fault, Holdings& holdings) {
   });
   uint64_t seen = 0;
   if (last != fills_.end()) {
-    if (holdings.show_data(fault.segment, last->step)) seen = last->seen + last->step.count;
+    if (shows_data(holdings, fault.segment, last->step)) seen = last->seen + last->step.count;
     fills_.erase(last);
   }
   if (fills_.size() == kMostFills) fills_.erase(fills_.begin());

@@ -7,7 +7,7 @@ namespace keyspan::pages {
 // Decides which blank pages a guess may open for one thread.
 //
 // A page is charged once it has been open, since a store of zeros leaves no trace. So pages are opened ahead
-// only in a run whose every page has been seen to get data, and for an eighth of its length. That bounds what
+// only in a run whose pages have been seen to get data, and for an eighth of its length. That bounds what
 // a thread pays for pages that it skips.
 class Fills {
  public:

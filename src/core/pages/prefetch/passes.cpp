@@ -5,7 +5,7 @@
 namespace keyspan::pages {
 namespace {
 
-constexpr Duration kMemory = 200ms;  // a thread that comes more rarely can afford to try again
+constexpr Duration kPassMemory = 200ms;  // a thread that comes more rarely can afford to try again
 constexpr unsigned kMostPages = 64;
 
 }  // namespace
@@ -14,7 +14,7 @@ Footprint::Part Passes::on_fault(const Fault& fault, bool missed, Time now) {
   const ExtentId extent = ExtentId::of(fault.segment, fault.page);
   const unsigned place = place_of(fault.page);
   Thread& thread = threads_[fault.thread];
-  if (thread.extent != extent || now - thread.active > kMemory) {
+  if (thread.extent != extent || now - thread.active > kPassMemory) {
     thread = {.extent = extent, .began = now};
   } else if (now - thread.active > kPause || (missed && thread.present.with(fault.access).has(place))) {
     Footprint::Part last = thread.present;

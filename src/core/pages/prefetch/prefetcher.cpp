@@ -10,9 +10,8 @@ using Basis = Requests::Basis;
 constexpr uint64_t kMostGuessed = 2 * uint64_t{kExtentPages};  // before the thread has borne the guess out
 constexpr uint64_t kMostExtentsAhead = 8;
 constexpr Duration kLongestWait = 10ms;
-constexpr Duration kShortestHope = 1ms;
-constexpr Duration kExposedHope = 500ms;
-constexpr Duration kLongestPatience = 2 * kExposedHope;
+constexpr Duration kHope = 500ms;  // that a forecast will come true
+constexpr Duration kLongestPatience = 2 * kHope;
 
 }  // namespace
 
@@ -35,23 +34,19 @@ void Prefetcher::on_miss_answered(Duration waited) {
   wait_ += (std::min({waited, 2 * wait_, kLongestWait}) - wait_) / 8;
 }
 
-bool Prefetcher::writes_soon(uint32_t id, const Forecast& forecast) {
-  return threads_[id].exposed || forecast.writes_after <= lead() || working_sets_.trail(id).has_written();
-}
-
-void Prefetcher::begin_call(const SyncCall& call, const WorkingSets::Outlook& outlook, bool exposed) {
+void Prefetcher::begin_call(const SyncCall& call, const WorkingSets::Outlook& outlook) {
   const uint32_t id = call.thread;
   cancel_timers(id);
-  threads_[id] = {.exposed = exposed, .only_releases = call.releases && !call.may_lock() && !exposed};
+  threads_[id] = {};
   const Forecast& forecast = outlook.forecast;
-  if (outlook.uncontended && !forecast.expected.empty() && writes_soon(id, forecast)) {
+  if (outlook.uncontended && !forecast.expected.empty()) {
     // If the lock is taken after all, its holder is writing them, and a guess leaves them alone.
     KS_PROBE("pages: a free lock's pages are asked for with the lock");
     ask(id, forecast.expected, Basis::Guessed);
-    give_up_after(id, {});
-  } else if (exposed && !outlook.locks) {
+    give_up_later(id);
+  } else if (!outlook.locks) {
     ask(id, forecast.expected, Basis::Patient);
-    if (!forecast.expected.empty()) give_up_after(id, {});
+    if (!forecast.expected.empty()) give_up_later(id);
   }
   requests_.send();
 }
@@ -59,7 +54,7 @@ void Prefetcher::begin_call(const SyncCall& call, const WorkingSets::Outlook& ou
 void Prefetcher::wake(uint32_t id) {
   threads_[id].slept = true;
   const Forecast forecast = working_sets_.outlook(id).forecast;
-  plan(id, threads_[id].only_releases ? forecast.reads() : forecast);
+  plan(id, forecast);
   requests_.send();
 }
 
@@ -67,44 +62,31 @@ void Prefetcher::end_call(uint32_t id, bool succeeded) {
   const Forecast forecast = working_sets_.end_call(id, succeeded, threads_[id].slept, clock_.now());
   cancel_timers(id);
   if (!succeeded) return releaser_.give_back_unused(id);
-  plan(id, threads_[id].only_releases ? forecast.reads() : forecast);
+  plan(id, forecast);
   requests_.send();
 }
 
 void Prefetcher::plan(uint32_t id, const Forecast& forecast) {
   Thread& thread = threads_[id];
   const Time now = clock_.now();
-  if (writes_soon(id, forecast)) {
-    ask(id, forecast.expected, Basis::Expected);
-    ask(id, forecast.guessed, Basis::Guessed, kMostGuessed);
-  } else {
-    const Footprint writes = forecast.expected.written();
-    ask(id, forecast.expected - writes, Basis::Expected);
-    thread.writes |= writes;
-    set_timer(id, AskToWrite, now + forecast.writes_after - lead());
-  }
+  ask(id, forecast.expected, Basis::Expected);
+  ask(id, forecast.guessed, Basis::Guessed, kMostGuessed);
   if (!forecast.late.empty()) {
     thread.late |= forecast.late;
     // The other node may be behind, and taking the page before its turn would cost two more waits.
-    if (forecast.late_after > 2 * lead())
-      set_timer(id, AskLate,
-                std::min(thread.due[AskLate], now + forecast.late_after - forecast.late_after / 8 - lead()));
+    const Duration delay =
+        std::max(forecast.late_after - forecast.late_after / 8 - lead(), forecast.late_after / 3);
+    set_timer(id, AskLate, std::min(thread.due[AskLate], now + delay));
   }
-  if (!forecast.expected.empty() || !forecast.late.empty()) give_up_after(id, forecast.writes_after);
+  if (!forecast.expected.empty() || !forecast.late.empty()) give_up_later(id);
 }
 
-void Prefetcher::give_up_after(uint32_t id, Duration delay) {
-  const Duration hope = threads_[id].exposed ? kExposedHope : std::max(kShortestHope, 2 * lead());
-  set_timer(id, GiveUp, clock_.now() + delay + delay / 4 + hope);
-}
+void Prefetcher::give_up_later(uint32_t id) { set_timer(id, GiveUp, clock_.now() + kHope); }
 
 void Prefetcher::on_fault(const Fault& fault, bool missed, const Forecast& forecast) {
   plan(fault.thread, forecast);
   Thread& thread = threads_[fault.thread];
-  if (fault.access == Access::Write) {
-    ask(fault.thread, std::exchange(thread.writes, {}), Basis::Expected);
-    set_timer(fault.thread, GiveUp, kNever);
-  }
+  if (fault.access == Access::Write) set_timer(fault.thread, GiveUp, kNever);
 
   // What was refused, or left for want of room, is asked for as the thread comes near it.
   const Trail& trail = working_sets_.trail(fault.thread);
@@ -116,8 +98,12 @@ void Prefetcher::on_fault(const Fault& fault, bool missed, const Forecast& forec
   for (auto next = parts.find(ExtentId::of(fault.segment, fault.page));
        next != parts.end() && left-- > 0 && requests_.has_room(fault.access); ++next) {
     const auto& [extent, part] = *next;
-    const PageSet pages =
+    PageSet pages =
         part.with(fault.access) - trail.used().in(extent).with(fault.access) - thread.late.in(extent).used;
+    // A request of their own would most likely be refused again.
+    if (extent != ExtentId::of(fault.segment, fault.page))
+      pages -= thread.retried.in(extent).with(fault.access);
+    thread.retried.add(extent, pages, fault.access);
     requests_.add(fault.thread, extent, pages, fault.access, Basis::Guessed);
   }
 }
@@ -129,7 +115,7 @@ void Prefetcher::set_timer(uint32_t id, Timer timer, Time due) {
 }
 
 void Prefetcher::cancel_timers(uint32_t id) {
-  for (const Timer timer : {AskToWrite, AskLate, GiveUp}) set_timer(id, timer, kNever);
+  for (const Timer timer : {AskLate, GiveUp}) set_timer(id, timer, kNever);
 }
 
 void Prefetcher::withdraw_lapsed(Time now) {
@@ -149,10 +135,9 @@ void Prefetcher::tick() {
     set_timer(id, timer, kNever);
     Thread& thread = threads_.at(id);
     const Trail& trail = working_sets_.trail(id);
-    if (timer != GiveUp) {
+    if (timer == AskLate) {
       KS_PROBE("pages: write rights are asked for just in time");
-      const Footprint pages = std::exchange(timer == AskLate ? thread.late : thread.writes, {});
-      ask(id, pages - trail.used().written(), timer == AskLate ? Basis::Late : Basis::Expected);
+      ask(id, std::exchange(thread.late, {}) - trail.used().written(), Basis::Late);
       requests_.send();
     } else if (!trail.has_written()) {
       KS_PROBE("pages: write rights that came too early are given back");

@@ -9,16 +9,15 @@
 
 namespace keyspan::pages {
 
-// Asks for each thread's working set at the right moment. A node that dies loses every page that it may
-// write, so write rights are asked for just in time, and given back if they are not used soon. A process with
-// private runs is *exposed* in any case, and asks as early as it can.
+// Asks for each thread's working set as early as it can without taking pages from a node that still needs
+// them. Only lazy segments have working sets, so an early write right breaks no promise.
 class Prefetcher {
  public:
   Prefetcher(const Clock& clock, WorkingSets& working_sets, Requests& requests, Releaser& releaser)
       : clock_(clock), working_sets_(working_sets), requests_(requests), releaser_(releaser) {}
 
   // The call may sleep for long, so little is asked for now.
-  void begin_call(const SyncCall& call, const WorkingSets::Outlook& outlook, bool exposed);
+  void begin_call(const SyncCall& call, const WorkingSets::Outlook& outlook);
 
   // The thread is alive, and its call is about to succeed.
   void wake(uint32_t thread);
@@ -26,9 +25,6 @@ class Prefetcher {
 
   // Adds to the open requests, which the caller sends.
   void on_fault(const Fault& fault, bool missed, const Forecast& forecast);
-
-  // Whether it is time to ask for the forecast's write rights.
-  bool writes_soon(uint32_t thread, const Forecast& forecast);
 
   Duration usual_wait() const { return wait_; }
   void on_miss_answered(Duration waited);
@@ -39,22 +35,20 @@ class Prefetcher {
   void tick();
 
  private:
-  enum Timer : uint8_t { AskToWrite, AskLate, GiveUp, kTimers };
+  enum Timer : uint8_t { AskLate, GiveUp, kTimers };
 
   struct Thread {
-    bool exposed = false;
-    bool only_releases = false;  // its call does, and so must leave what it has released safe
     bool slept = false;
-    Footprint writes;  // to ask for at AskToWrite
     Footprint late;
-    std::array<Time, kTimers> due{kNever, kNever, kNever};
+    Footprint retried;  // since its last call
+    std::array<Time, kTimers> due{kNever, kNever};
   };
 
   Duration lead() const { return 2 * wait_; }
   Time next_timer() const { return timers_.empty() ? kNever : std::get<Time>(*timers_.begin()); }
   void ask(uint32_t thread, const Footprint& pages, Requests::Basis basis, uint64_t most = UINT64_MAX);
   void plan(uint32_t thread, const Forecast& forecast);
-  void give_up_after(uint32_t thread, Duration delay);
+  void give_up_later(uint32_t thread);
   void set_timer(uint32_t thread, Timer timer, Time due);
   void cancel_timers(uint32_t thread);
   void withdraw_lapsed(Time now);

@@ -75,7 +75,8 @@ class Scan {
 
  private:
   // An unbroken spell of writing, though each page may be read first. A page asked for writing is lost if
-  // the node dies, so a scan asks ahead only on strong evidence, and for no more pages than it has written.
+  // the node dies, so a scan asks ahead only on strong evidence, and for no more pages than it has written,
+  // or twice as many in a lazy run.
   struct Writing {
     static constexpr uint64_t kConsecutive = 8;  // pages that prove it
     static constexpr uint64_t kScattered = 32;   // or these, in any other pattern

@@ -7,11 +7,9 @@ namespace {
 
 constexpr uint8_t kVersionsToPush = 2;
 constexpr uint8_t kMostWrites = 4;
-constexpr uint8_t kReleasesToSave = 3;
 constexpr uint8_t kMostMistakes = 7;
 constexpr unsigned kMostToDropOnAHunch = 128;  // more are dearer to fetch again than to recall
 constexpr unsigned kMostToRideOnAGrant = 16;
-constexpr Duration kLongestPatience = 30s;
 
 }  // namespace
 
@@ -21,7 +19,7 @@ const Sharing::Extent& Sharing::in(const ExtentId& extent) const {
   return found == extents_.end() ? unknown : found->second;
 }
 
-void Sharing::on_grant(const Grant& grant, Time now) {
+void Sharing::on_grant(const Grant& grant) {
   const bool writes = grant.access == Access::Write;
   if (!writes && !extents_.contains(grant.extent)) return;
   Extent& extent = extents_[grant.extent];
@@ -37,10 +35,6 @@ void Sharing::on_grant(const Grant& grant, Time now) {
   if (!writes) return;
 
   extent.alone = (extent.alone | grant.pages) - past.shared;
-  past.shared.for_each([&](unsigned place) { extent.pages[place].releases = 0; });
-  if (!extent.sums.empty()) past.foreign.for_each([&](unsigned place) { extent.sums[place] = 0; });
-  if ((grant.pages & extent.alone).any() && std::exchange(extent.saved, false))
-    extent.lap = now - std::min(now, std::exchange(extent.taken_at, now));
   extent.foreign = (extent.foreign - grant.pages) | past.foreign;
   (past.foreign & extent.migratory).for_each([&](unsigned place) {
     Dropping& dropping = extent.pages[place].after(Access::Write);
@@ -103,7 +97,6 @@ PageSet Sharing::on_return(const Return& returned, bool recalled) {
   if (found == extents_.end()) return {};
   Extent& extent = found->second;
   on_rewritten(returned.extent, returned.changed & extent.alone);
-  extent.saved |= (returned.changed & extent.alone).any();
   // A page that was long private, and has been looked at once, is soon private again.
   (returned.changed - extent.alone).for_each([&](unsigned place) {
     uint8_t& writes = extent.pages[place].writes;
@@ -133,37 +126,9 @@ void Sharing::on_rewritten(const ExtentId& id, const PageSet& pages) {
   });
 }
 
-void Sharing::doubt_writes(const ExtentId& id, const PageSet& pages) {
-  pages.for_each([&](unsigned place) {
-    Page& page = extents_[id].pages[place];
-    page.writes = page.releases = 0;
-  });
-}
-
-void Sharing::on_release(const ExtentId& id, const PageSet& pages, const PageSet& again) {
-  Extent& extent = extents_[id];
-  extent.sums.resize(kExtentPages);
-  pages.for_each([&](unsigned place) {
-    uint8_t& releases = extent.pages[place].releases;
-    if (releases <= kReleasesToSave) releases = again.has(place) ? releases + 1 : 1;
-  });
-}
-
-void Sharing::on_save(const ExtentId& id, const PageSet& pages,
-                      absl::FunctionRef<uint64_t(unsigned)> sum_of) {
-  const auto found = extents_.find(id);
-  if (found == extents_.end() || found->second.sums.empty()) return;
-  Extent& extent = found->second;
-  pages.for_each([&](unsigned place) {
-    uint8_t& releases = extent.pages[place].releases;
-    const uint64_t before = std::exchange(extent.sums[place], releases != 0 ? sum_of(place) : 0);
-    releases = before != 0 && before != extent.sums[place] ? std::min(releases, kReleasesToSave) : 0;
-  });
-}
-
-PageSet Sharing::often_released(const ExtentId& id, const PageSet& pages) const {
+PageSet Sharing::unshared(const ExtentId& id) const {
   const Extent& extent = in(id);
-  return pages.where([&](unsigned place) { return extent.pages[place].releases > kReleasesToSave; });
+  return extent.alone - (extent.moving & extent.migratory);
 }
 
 PageSet Sharing::rewritten(const ExtentId& id, const PageSet& pages, unsigned times) const {
@@ -187,16 +152,6 @@ PageSet Sharing::on_unlock(const ExtentId& id, const Footprint::Part& used) {
     handed |= used.written - rewritten(id, used.written, kPrivateAfter);
   return due_to_go(id, used.used, 0) |
          handed.where([&](unsigned place) { return extent.pages[place].now().mistakes == 0; });
-}
-
-Duration Sharing::patience(const ExtentId& id) const {
-  const Extent& extent = in(id);
-  return std::min(std::max(extent.patience, 2 * extent.lap), kLongestPatience);
-}
-
-void Sharing::on_patience_ended(const ExtentId& id, Duration waited, Time now) {
-  extents_[id].patience = 2 * waited;
-  extents_[id].patience_ended_at = now;
 }
 
 void Sharing::forget(SegmentId segment) {

@@ -1,22 +1,18 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <array>
 #include <map>
 #include <set>
-#include <vector>
 
-#include "base/time.h"
 #include "pages/prefetch/working_sets.h"
 #include "pages/protocol.h"
 
 namespace keyspan::pages {
 
 // How this node shares each page, from what its grants and recalls have said. A page is
-// - *private* if the node keeps rewriting it and no other node asks for it. A large run stays unsaved;
+// - *private* if the node keeps rewriting it and no other node asks for it;
 // - *consumed* if the node reads each version that another writes. It is pushed here when it is saved;
-// - *migratory* if the node writes over others' data in it. A guess may ask for the right to do so again.
+// - *migratory* if the node writes over others' data in it.
 // Any page that others write between this node's uses is dropped after each use, so that they need no recall.
 //
 // A wrong verdict costs only time. See journal/decisions/working-sets.md.
@@ -25,7 +21,7 @@ class Sharing {
   // Writes in a row, by this node alone, after which the next one makes a page private.
   static constexpr unsigned kPrivateAfter = 2;
 
-  void on_grant(const Grant& grant, Time now);
+  void on_grant(const Grant& grant);
   void on_use(const ExtentId& extent, const PageSet& pages, Access access);
   void on_recall(const ExtentId& extent, const PageSet& dropped, const PageSet& writable,
                  const WorkingSets& working_sets);
@@ -39,19 +35,6 @@ class Sharing {
   // The pages have been written again under the same right.
   void on_rewritten(const ExtentId& extent, const PageSet& pages);
 
-  // A release has found the pages mapped for writing. Its process's previous one found `again` so too.
-  void on_release(const ExtentId& extent, const PageSet& pages, const PageSet& again);
-
-  // The pages are being saved. A guess may have mapped them, so only their sums show that they were written.
-  void on_save(const ExtentId& extent, const PageSet& pages, absl::FunctionRef<uint64_t(unsigned)> sum_of);
-
-  // Those of `pages` that may stay unsaved: three releases in a row have saved changes to them, and the next
-  // has found them mapped again.
-  PageSet often_released(const ExtentId& extent, const PageSet& pages) const;
-
-  // The pages were mapped for writing, but perhaps never written, so their count starts again.
-  void doubt_writes(const ExtentId& extent, const PageSet& pages);
-
   // Pages that other nodes have taken from this one.
   PageSet moving(const ExtentId& extent) const { return in(extent).moving; }
   PageSet used(const ExtentId& extent) const { return in(extent).used; }
@@ -61,17 +44,16 @@ class Sharing {
   // Those of the writable pages that another node wrote last.
   PageSet foreign(const ExtentId& extent) const { return in(extent).foreign; }
 
+  // Those of the writable pages that no other node has used since this one last wrote them. A migratory one
+  // must have been left alone twice.
+  PageSet unshared(const ExtentId& extent) const;
+
   // Those of the writable `pages` that this node alone has written `times` before.
   PageSet rewritten(const ExtentId& extent, const PageSet& pages, unsigned times) const;
 
   // Those of `pages` to drop once `age` more intervals of work have ended since their use, or at an unlock.
   PageSet due_to_go(const ExtentId& extent, const PageSet& pages, unsigned age) const;
   PageSet on_unlock(const ExtentId& extent, const Footprint::Part& used);
-
-  // How long to wait for private pages to be written again. It grows each time that proves too short.
-  Duration patience(const ExtentId& extent) const;
-  void on_patience_ended(const ExtentId& extent, Duration waited, Time now);
-  Time patience_ended_at(const ExtentId& extent) const { return in(extent).patience_ended_at; }
 
   void forget(SegmentId segment);
 
@@ -90,7 +72,6 @@ class Sharing {
     std::array<Dropping, 2> dropping;  // by that
     uint8_t versions = 0;              // used in a row, with none skipped
     uint8_t writes = 0;                // in a row, with no other node's use between
-    uint8_t releases = 0;              // likewise; see often_released()
 
     Dropping& after(Access use) { return dropping[static_cast<size_t>(use)]; }
     const Dropping& now() const { return dropping[static_cast<size_t>(last_use)]; }
@@ -109,14 +90,6 @@ class Sharing {
     PageSet refetched;  // let go, and unchanged since
 
     std::array<Page, kExtentPages> pages{};
-    std::vector<uint64_t> sums;  // as last saved, or 0 if unknown; empty until a release has counted a page
-
-    // Of the pages that this node alone writes.
-    Time taken_at = kNever;
-    bool saved = true;  // since then
-    Duration lap{};     // between the last two takings
-    Duration patience{};
-    Time patience_ended_at = Time::min();
   };
 
   const Extent& in(const ExtentId& extent) const;

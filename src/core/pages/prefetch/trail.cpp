@@ -18,6 +18,12 @@ constexpr uint64_t kLongestMeasured = 512;
 constexpr int kEarlyPart = 3;  // of an interval
 constexpr unsigned kMostContested = 2;
 
+constexpr uint64_t kLengthToSkip = 64;  // after which a rough run goes on beyond pages that need no measuring
+
+// No forecast comes of strict pages. Their reads are measured only to choose what shards push, which is not
+// worth many faults.
+bool is_rough(const Fault& fault) { return fault.access == Access::Read && !is_lazy(fault.segment); }
+
 }  // namespace
 
 uint64_t cue_of(std::initializer_list<uint64_t> parts) {
@@ -47,7 +53,8 @@ void Trail::start(const Fault& fault, uint64_t habit, Time now) {
 
 Trail::Run* Trail::run_at(const Fault& fault) {
   const auto run = std::ranges::find_if(runs_, [&](const Run& known) {
-    return known.segment == fault.segment && known.access == fault.access && known.end == fault.page;
+    const uint64_t gap = is_rough(fault) && known.unforeseen >= kLengthToSkip ? kExtentPages : 0;
+    return known.segment == fault.segment && known.access == fault.access && fault.page - known.end <= gap;
   });
   return run == runs_.end() ? nullptr : &*run;
 }
@@ -77,6 +84,7 @@ Trail::Shown Trail::show(const Fault& fault, const PageSet& readable, const Page
     run = &runs_.emplace_back(Run{fault.segment, fault.access});
   }
   uint64_t step = run->unforeseen < kLongestMeasured ? 1 + run->unforeseen / kPrecision : kExtentPages;
+  if (is_rough(fault) && run->unforeseen >= kPrecision) step = run->unforeseen;
   if (foreseen.has(place)) {
     const uint64_t left = foreseen_.run_length(fault.segment, fault.page, fault.access);
     step = std::max<uint64_t>(left - std::max<uint64_t>(left / kPrecision, 1), 1);
@@ -125,15 +133,7 @@ Trail::Sample Trail::sample_since(const Start* start) const {
   Sample sample;
   const auto uses = std::span(uses_).subspan(start == nullptr ? 0 : start->use);
   const Duration after = start == nullptr ? Duration() : start->after;
-  const auto write = std::ranges::find(uses, Access::Write, &Use::access);
-  if (write != uses.end()) sample.writes_after = write->after - after;
 
-  Footprint own_run;
-  if (start != nullptr) {
-    const Fault& fault = start->fault;
-    own_run.add(fault.segment, {fault.page, used_.run_length(fault.segment, fault.page, Access::Write)},
-                Access::Write);
-  }
   Footprint all;
   Footprint foreign;
   for (const Use& use : uses) {
@@ -155,9 +155,7 @@ Trail::Sample Trail::sample_since(const Start* start) const {
       if (sample.late.empty()) sample.late_after = use.after - after;
       sample.late.add(use.extent, use.foreign - sample.pages.in(use.extent).written, Access::Write);
     }
-    const PageSet others = contested ? PageSet() : use.foreign - own_run.in(use.extent).written;
-    sample.pages.add(use.extent, use.pages - others, use.access);
-    sample.pages.add(use.extent, others, Access::Read);
+    sample.pages.add(use.extent, use.pages, use.access);
   }
   return sample;
 }

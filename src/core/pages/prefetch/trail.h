@@ -28,7 +28,6 @@ class Trail {
     Footprint pages;
     Footprint late;  // single pages that other nodes write too, and that were first needed well after it
     Duration late_after{};
-    Duration writes_after{};  // the first
   };
 
   struct Shown {
@@ -71,8 +70,6 @@ class Trail {
   // What was mapped for writing after the last fault of each run that stopped short of its foreseen end.
   std::vector<SegmentRange> unreached() const;
 
-  // Runs that were written over other nodes' data count as only read, except the one that `start` began.
-  // Nothing else says that they are this thread's to write next time.
   Sample sample_since(const Start* start) const;
 
  private:

@@ -7,7 +7,7 @@ namespace {
 
 constexpr uint64_t kMostWeight = 100'000;  // entries and their extents: about 30 MB at worst
 constexpr size_t kMostBareLocks = 4096;
-constexpr unsigned kSamplesOfACall = 3;
+constexpr unsigned kSamplesToForecast = 2;
 constexpr unsigned kLongestTrust = 127;
 constexpr uint64_t kMostDrift = 2;  // pages
 constexpr unsigned kFreeToCountOn = 4;
@@ -63,7 +63,6 @@ void WorkingSets::train(uint64_t cue, Trail::Sample sample) {
   entry.once = std::move(sample.pages);
   entry.late = sample.late & entry.expected;
   entry.late_after = sample.late_after;
-  entry.writes_after = sample.writes_after;
 }
 
 // A lock is worth knowing as one even with no sample, but only the latest few are.
@@ -75,9 +74,9 @@ void WorkingSets::train_lock(uint64_t cue, const Trail& trail) {
     if (const Entry* old = find(oldest); old != nullptr && old->samples == 0)
       weight_ -= std::min<uint64_t>(weight_, entries_.erase(oldest));
   }
-  train(cue, {.pages = trail.used(), .writes_after = trail.sample_since(nullptr).writes_after});
+  train(cue, {.pages = trail.used()});
   Entry& entry = get(cue);
-  // A guess that was too long must shrink first. Mapped whole, it would pass for a private run.
+  // A guess that was too long must shrink first.
   if (!trail.unreached().empty()) entry.trust = entry.longest_trust = 0;
 }
 
@@ -125,9 +124,11 @@ WorkingSets::Ending WorkingSets::begin_call(const SyncCall& call, Time now) {
   if (lock != nullptr && taking.move == SyncCall::Move::Exclude) lock->excludes = true;
   const bool gives_back =
       ending.unlocks || (lock != nullptr && lock->excludes && call.move == SyncCall::Move::Take);
-  const uint64_t repeats = std::ranges::count(thread.keys, call.key);
-  if (thread.keys.size() < kMostKeys) thread.keys.push_back(call.key);
-  thread.context = cue_of({call.thread, thread.signature, call.key, repeats});
+  // A barrier's semaphores often take turns, so the cue leaves out which one this is.
+  const uint64_t kind = cue_of({call.object, static_cast<uint64_t>(call.move)});
+  const uint64_t repeats = std::ranges::count(thread.keys, kind);
+  if (thread.keys.size() < kMostKeys) thread.keys.push_back(kind);
+  thread.context = cue_of({call.thread, thread.signature, kind, repeats});
   thread.call = call;
   if (gives_back) thread.call.move = SyncCall::Move::Other;
   thread.trail = Trail();
@@ -139,12 +140,12 @@ WorkingSets::Entry* WorkingSets::entry_of_call(const Thread& thread) {
   Entry* lock = thread.call.may_lock() ? find(lock_cue(thread.call.key)) : nullptr;
   if (lock != nullptr) return lock;
   Entry* entry = find(thread.context);
-  return entry != nullptr && entry->samples >= kSamplesOfACall ? entry : nullptr;
+  return entry != nullptr && entry->samples >= kSamplesToForecast ? entry : nullptr;
 }
 
 Forecast WorkingSets::forecast_of(const Entry& entry) {
-  if (entry.samples < 2) return {};
-  return {entry.expected - entry.late, {}, entry.late, entry.late_after, entry.writes_after};
+  if (entry.samples < kSamplesToForecast) return {};
+  return {entry.expected - entry.late, {}, entry.late, entry.late_after};
 }
 
 void WorkingSets::adopt(Trail& trail, const Entry& entry, const Forecast& forecast) {

@@ -19,10 +19,6 @@ struct Forecast {
   Footprint guessed;   // on weaker evidence
   Footprint late;      // expected, but another node probably needs them first
   Duration late_after{};
-  Duration writes_after{};  // the cue, as a rule
-
-  // The same, with no write right in it.
-  Forecast reads() const { return {expected - expected.written()}; }
 };
 
 // Learns which pages follow which cue, so that a thread waits once for all of them, or not at all. The cues:
@@ -82,7 +78,6 @@ class WorkingSets {
     Footprint expected;
     Footprint late;
     Duration late_after{};
-    Duration writes_after{};
 
     // A trusted forecast is mapped whole, so its samples say nothing. It is checked ever more rarely.
     unsigned trust = 0;

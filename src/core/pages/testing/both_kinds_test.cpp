@@ -14,7 +14,7 @@ struct BothKinds : testing::Test {
   Saving call(SyncCall::Move move) {
     Cache& cache = cluster.nodes[0].cache;
     bool saved = false;
-    const Saving saving = cache.begin_call({1, 1, 1, 1, move, true, true}, [&] { saved = true; });
+    const Saving saving = cache.begin_call({1, 1, 1, 1, move, true}, [&] { saved = true; });
     EXPECT_TRUE(saving == Saving::None || cluster.run_until([&] { return saved; }));
     cache.end_call(1, true);
     return saving;
@@ -25,29 +25,15 @@ struct BothKinds : testing::Test {
   SegmentId lazy = add(false);
 };
 
-TEST_F(BothKinds, AnUnlockOvertakesOnlyLazyPages) {
-  cluster.load(0, lazy, 0);  // the cache follows only threads that have faulted
-  call(SyncCall::Move::Take);
-  cluster.store(0, lazy, 0, 1);
-  EXPECT_EQ(call(SyncCall::Move::Give), Saving::Alongside);
-  call(SyncCall::Move::Take);
-  cluster.store(0, lazy, 4, 1);
-  cluster.store(0, strict, 0, 1);
-  EXPECT_EQ(call(SyncCall::Move::Give), Saving::First);
-  EXPECT_FALSE(cluster.nodes[0].cache.has_unsaved_writes());
-}
-
-TEST_F(BothKinds, TakingALockWaitsOnlyForStrictPages) {
+TEST_F(BothKinds, ACallWaitsOnlyForStrictPages) {
   for (const SyncCall::Move move : {SyncCall::Move::Take, SyncCall::Move::Give}) {
     cluster.store(0, lazy, 0, 1);
-    call(move);
+    EXPECT_EQ(call(move), Saving::None);
+    cluster.store(0, strict, 0, 1);
+    EXPECT_EQ(call(move), Saving::First);
+    EXPECT_EQ(cluster.nodes[0].cache.right(strict, 0), Access::Read);
+    EXPECT_EQ(cluster.nodes[0].cache.right(lazy, 0), Access::Write);
   }
-  cluster.store(0, lazy, 4, 1);
-  EXPECT_EQ(call(SyncCall::Move::Take), Saving::None);
-  call(SyncCall::Move::Give);
-  cluster.store(0, strict, 0, 1);
-  EXPECT_EQ(call(SyncCall::Move::Take), Saving::First);
-  EXPECT_EQ(cluster.nodes[0].cache.right(strict, 0), Access::Read);
 }
 
 TEST_F(BothKinds, AWriteThatASignalBrokeOffPutsNoPageAtRiskAfterItsThreadsRelease) {
@@ -71,7 +57,7 @@ TEST_F(BothKinds, AResumedStoreKeepsItsRightThroughAsManyReleasesAsItHasHadRetur
     cluster.save(0);
     EXPECT_TRUE(may_write());
     cluster.save(0);
-    if (segment == lazy) cluster.run_for(1ms);  // its release waits only for written pages
+    if (segment == lazy) cluster.run_for(1ms);  // its release does not wait
     EXPECT_FALSE(may_write());
   }
 }

@@ -50,6 +50,17 @@ TEST_F(BusyPages, AWriterWaitsForADeviceThatReadsACopy) {
   EXPECT_EQ(cluster.load(0, segment, 7), 1);
 }
 
+TEST_F(BusyPages, ASaveGoesOnAsSoonAsMemoryHasItsCopy) {
+  cluster.store(0, segment, 7, 42);
+  holder.memory.on_save = [](const ExtentId&) { return true; };
+  bool saved = false;
+  holder.cache.save_writes([&] { saved = true; });
+  EXPECT_FALSE(cluster.run_until([&] { return saved; }, 10ms));
+  holder.cache.on_unbusy(ExtentId::of(segment, 7));
+  EXPECT_TRUE(cluster.run_until([&] { return saved; }, 10ms));
+  EXPECT_EQ(cluster.load(1, segment, 7), 42);
+}
+
 TEST_F(BusyPages, ASaveWaitsForAnIoHold) {
   io_hold(7);
   bool saved = false;
@@ -91,7 +102,13 @@ struct HeldRelease : testing::TestWithParam<bool> {
 
   void begin_release(uint32_t process) {
     const SyncCall call{.thread = process, .process = process, .key = 1, .releases = true, .space = kSpace};
-    ASSERT_EQ(holder.cache.begin_call(call, [this, process] { released.insert(process); }), Saving::First);
+    const auto done = [this, process] { released.insert(process); };
+    if (GetParam()) {
+      ASSERT_EQ(holder.cache.begin_call(call, done), Saving::First);
+    } else {
+      holder.cache.disown(process);
+      holder.cache.release(kSpace, done);
+    }
   }
 
   bool is_released(uint32_t process) {

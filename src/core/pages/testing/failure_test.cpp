@@ -306,7 +306,7 @@ TEST(Deaths, ASaveThatOneStartsIsNotLostInAnother) {
   *cluster.access(0, segment, 200, Access::Write, 2) = 2;
   bool saved = false;
   node.memory.on_deaths_asked = [&] { node.cache.save_writes([&] { saved = true; }); };
-  cluster.save(0, 1);
+  cluster.leave(0);
   ASSERT_TRUE(cluster.run_until([&] { return saved; }));
   cluster.expel(0);
   EXPECT_EQ(cluster.load(1, segment, 200), 2);

@@ -69,8 +69,14 @@ class FakeMemory final : public Memory {
   // A thread that faults in this range is bound to write the rest of it.
   PageRange bound_to_write;
 
+  // If set, is what the next proof finds instead.
+  std::optional<Prospect> next_prospect;
+
   // If set, is offered each departure, and says whether it will call finish() on it some time.
   std::function<bool(std::shared_ptr<Background>)> on_leave;
+
+  // If set, is offered each save, and says whether its pages are to be copied first, and be busy meanwhile.
+  std::function<bool(const ExtentId&)> on_save;
 
   // Faults may execute remotely only if these are set.
   std::function<void(const Fault&)> on_begin_remote_exec;
@@ -102,6 +108,7 @@ class FakeMemory final : public Memory {
   }
 
   Prospect foresee(const Fault& fault) override {
+    if (next_prospect) return *std::exchange(next_prospect, std::nullopt);
     const PageIndex first = std::max(bound_to_write.first, fault.page);
     if (first != fault.page || first >= bound_to_write.end()) return {};
     return {{{fault.segment, {first, bound_to_write.end() - first}}}};
@@ -124,8 +131,23 @@ class FakeMemory final : public Memory {
       if (leaving.reason == Leaving::Reason::Final) stored.io_hold = IoHold::None;
       if (stored.io_hold != IoHold::None) busy.pages |= PageSet::of(place);
     }
+    copy_ = nullptr;
+    const auto extent = ExtentId::of(leaving.segment, leaving.first);
+    const bool was_offered = offered_.erase(extent) > 0;
+    const bool may_wait =
+        leaving.reason == Leaving::Reason::Chosen || leaving.reason == Leaving::Reason::Released;
+    if (busy.pages.any() || leaving.dropped.any() || !may_wait || on_save == nullptr) return busy;
+    if (was_offered) {
+      copy_ = allocate_block(leaving.written.count() * kPageSize);
+      if (leave_now(leaving, copy_).any()) copy_ = nullptr;
+    } else if (on_save(extent)) {
+      offered_.insert(extent);
+      busy = {leaving.written, 50ms};
+    }
     return busy;
   }
+
+  Block take_copy() override { return std::exchange(copy_, nullptr); }
 
   void drop(SegmentId segment, PageRange range) override {
     for (PageIndex page = range.first; page < range.end(); ++page)
@@ -168,8 +190,15 @@ class FakeMemory final : public Memory {
   std::string_view peek(SegmentId segment, PageRange range) override {
     peeked_.clear();
     for (PageIndex page = range.first; page < range.end(); ++page) peeked_ += filled(segment, page).bytes;
+    pages_peeked += range.count;
     return peeked_;
   }
+
+  std::string_view peek_part(SegmentId segment, PageIndex page, size_t offset, size_t size) override {
+    return std::string_view(filled(segment, page).bytes).substr(offset, size);
+  }
+
+  uint64_t pages_peeked = 0;
 
   void forget(SegmentId segment) override {
     for (const auto& [extent, work] : departing_) {
@@ -263,6 +292,8 @@ class FakeMemory final : public Memory {
   std::map<std::pair<SegmentId, PageIndex>, std::shared_ptr<Background>> departing_;  // by extent
   std::set<uint32_t> silent_;
   std::string peeked_;
+  std::set<ExtentId> offered_;
+  Block copy_;
 };
 
 }  // namespace keyspan::pages

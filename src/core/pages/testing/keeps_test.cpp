@@ -39,6 +39,17 @@ TEST_F(KeptPages, ARivalAndASaveWaitForTheKeepsEnd) {
   EXPECT_TRUE(cluster.run_until([&] { return saved; }, 50ms));
 }
 
+TEST_F(KeptPages, OnlyTheKeptPagesMissTheirQuietSave) {
+  Sealer kept = seal();
+  cluster.store(0, segment, 9, 1);
+  cluster.run_for(200ms);
+  EXPECT_EQ(keeper.cache.right(segment, 8), Access::Write);
+  EXPECT_EQ(keeper.cache.right(segment, 9), Access::Read);
+  kept = nullptr;
+  cluster.run_for(2ms);
+  EXPECT_FALSE(keeper.cache.has_unsaved_writes());
+}
+
 TEST_F(KeptPages, ASealRunsOut) {
   const Sealer kept = seal();
   EXPECT_FALSE(rival_gets(7, 9s));

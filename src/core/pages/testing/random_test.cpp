@@ -13,7 +13,7 @@ namespace {
 
 using State = FakeMemory::State;
 
-constexpr uint64_t kPages = 3 * kExtentPages + 17;
+constexpr uint64_t kRandomPages = 3 * kExtentPages + 17;
 constexpr size_t kThreadsPerNode = 2;
 constexpr uint64_t kPlainSeeds = 100;  // later ones have threads that repeat their work, and so are foreseen
 
@@ -25,11 +25,17 @@ class Trial {
         loops_(seed > kPlainSeeds) {
     cluster_.stragglers = true;
     cluster_.extra_delay = 400us;
-    segment_ = cluster_.add_segment(kPages);
+    segment_ = cluster_.add_segment(kRandomPages);
     for (TestCluster::Node& node : cluster_.nodes) {
       node.memory.on_leave = [this](const std::shared_ptr<Background>& work) {
         if (cluster_.below(3) != 0) return false;
         cluster_.at(cluster_.now() + Duration(cluster_.below(2'000'000)), [work] { work->finish(); });
+        return true;
+      };
+      node.memory.on_save = [this, &node](const ExtentId& extent) {
+        if (cluster_.below(3) != 0) return false;
+        cluster_.at(cluster_.now() + Duration(cluster_.below(1'000'000)),
+                    [&node, extent] { node.cache.on_unbusy(extent); });
         return true;
       };
     }
@@ -137,13 +143,14 @@ class Trial {
       return;
     }
     if (thread.steps_left-- > 0) {
-      thread.page = (thread.page + kPages + thread.stride) % kPages;
+      thread.page = (thread.page + kRandomPages + thread.stride) % kRandomPages;
       return;
     }
     constexpr std::array<int64_t, 8> kStrides = {0, 0, 1, 1, 1, -1, 7, 30};
     thread.stride = kStrides[cluster_.below(kStrides.size())];
     thread.steps_left = thread.stride == 0 ? 0 : cluster_.below(60);
-    thread.page = cluster_.below(2) == 0 ? kExtentPages - 3 + cluster_.below(6) : cluster_.below(kPages);
+    thread.page =
+        cluster_.below(2) == 0 ? kExtentPages - 3 + cluster_.below(6) : cluster_.below(kRandomPages);
     thread.access = cluster_.below(2) == 0 ? Access::Read : Access::Write;
   }
 
@@ -189,7 +196,7 @@ class Trial {
     TestCluster::Node& node = cluster_.nodes[index];
     if (!node.admitted || !node.memory.committed) return heal(index);
     if (cluster_.below(4) == 0) {  // no scan here is long enough to send one
-      const ExtentId extent = ExtentId::of(segment_, cluster_.below(kPages));
+      const ExtentId extent = ExtentId::of(segment_, cluster_.below(kRandomPages));
       node.submit(shard_of(cluster_.settings, extent), encode_command(Forewarn{extent}));
     }
     switch (cluster_.below(8)) {
@@ -237,11 +244,12 @@ class Trial {
 
   void check_everything_is_back() {
     EXPECT_EQ(cluster_.inspect(0).lost_pages, 0);
-    // Only threads that repeat their work have private runs, which wait for up to two probes.
-    const Duration patience = loops_ && !cluster_.settings.pages.strict_saves ? 3s : 0s;
-    for (TestCluster::Node& node : cluster_.nodes)
-      EXPECT_TRUE(cluster_.run_until([&] { return !node.cache.has_unsaved_writes(); }, patience));
-    for (PageIndex page = 0; page < kPages && !testing::Test::HasFailure(); ++page) {
+    for (TestCluster::Node& node : cluster_.nodes) {
+      if (!cluster_.settings.pages.strict_saves)
+        cluster_.await([&](auto done) { node.cache.save_writes(std::move(done)); });
+      EXPECT_FALSE(node.cache.has_unsaved_writes());
+    }
+    for (PageIndex page = 0; page < kRandomPages && !testing::Test::HasFailure(); ++page) {
       check(cluster_.access(0, segment_, page, Access::Read, last_thread_ + 1), page);
     }
   }
@@ -256,14 +264,18 @@ class Trial {
       EXPECT_EQ(node.cache.stats().resident_pages, 0);
       EXPECT_EQ(node.cache.next_deadline(), kNever);
     }
-    EXPECT_LT(cluster_.snapshot_bytes(), 108 * cluster_.settings.page_shards);
+    // A shard remembers only when each incarnation last stored there.
+    Incarnation incarnations = 0;
+    for (TestCluster::Node& node : cluster_.nodes)
+      incarnations = std::max(incarnations, node.origin.incarnation);
+    EXPECT_LT(cluster_.snapshot_bytes(), (124 + 28 * incarnations) * cluster_.settings.page_shards);
   }
 
   TestCluster cluster_;
   bool expels_;
   bool loops_;
   SegmentId segment_ = 0;
-  std::vector<uint64_t> truth_ = std::vector<uint64_t>(kPages);
+  std::vector<uint64_t> truth_ = std::vector<uint64_t>(kRandomPages);
   std::map<uint32_t, Thread> threads_;
   uint32_t last_thread_ = 1;
   std::map<size_t, int> saves_of_;

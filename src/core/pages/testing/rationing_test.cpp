@@ -58,6 +58,21 @@ TEST(Rationing, UnusedGuessesAndFreedPagesAreRefunded) {
   EXPECT_EQ(cluster.charged, 0);
 }
 
+TEST(Rationing, ALongFillIsOnlySampledAndItsEndIsStillSeen) {
+  constexpr uint64_t kDense = 48 * kExtent;
+  constexpr uint64_t kSparse = 2 * kExtent;
+  for (const uint64_t stride : {2, 3, 16, 17}) {
+    TestCluster cluster(1);
+    const SegmentId segment = cluster.add_segment(kDense + kSparse * stride);
+    for (PageIndex page = 0; page < kDense; ++page) cluster.store(0, segment, page, 1);
+    EXPECT_LT(cluster.nodes[0].memory.pages_peeked, kDense / 2);
+    for (PageIndex page = kDense; page < kDense + kSparse * stride; page += stride)
+      cluster.store(0, segment, page, 1);
+    cluster.save(0);
+    EXPECT_LE(cluster.charged / kPageSize, kDense + kSparse + 2 * kExtent) << stride;
+  }
+}
+
 TEST(Rationing, SkippedPagesCostAtMostAnEighthOfTheRunBeforeThem) {
   constexpr uint64_t kSparse = 2 * kExtent;
   for (const auto& [dense, stride, value] : std::to_array<std::array<uint64_t, 3>>(

@@ -38,6 +38,16 @@ class Neighbours {
     for (PageIndex page = 0; page < pages; ++page) add(page);
   }
 
+  // A pass that changes every line of each page, and is followed by a system call.
+  void fill(PageIndex pages, int pass) {
+    for (PageIndex page = 0; page < pages; ++page) {
+      std::fill_n(cluster.access(0, segment, page, Access::Write, kWorker), kPageSize,
+                  static_cast<char>(pass));
+      cluster.run_for(2us);
+    }
+    node.memory.make_system_call(kWorker);
+  }
+
   uint64_t misses() const { return node.cache.stats().misses - before_.misses; }
   uint64_t saved() const { return node.cache.stats().pages_saved - before_.pages_saved; }
 
@@ -62,6 +72,21 @@ TEST(Sparing, AScatterGetsEachPageOnlyAFewTimes) {
   }
 }
 
+TEST(Sparing, ASlowScatterBeginsASilenceAgainAfterEachReport) {
+  constexpr PageIndex kPages = 1000;
+  Neighbours node(kPages);
+  uint64_t misses = 0;
+  for (int report = 0; report < 10; ++report) {
+    misses = node.misses();
+    for (uint64_t left = 20 * kPages; left > 0; --left) {
+      node.add(node.cluster.below(kPages));
+      node.cluster.run_for(200us);
+    }
+    node.node.memory.make_system_call(kWorker);
+  }
+  EXPECT_LT(node.misses() - misses, 4 * kPages);
+}
+
 TEST(Sparing, ANeighbourThatKeepsReadingTheHeaderEndsFewSilences) {
   constexpr PageIndex kPages = 3000;
   Neighbours node(kPages);
@@ -83,6 +108,89 @@ TEST(Sparing, PagesThatAreWrittenAgainStayThoughTheirWriterMakesSystemCalls) {
   }
   EXPECT_LT(node.misses(), 10 * kPages);
   EXPECT_GT(node.releases, 100);
+}
+
+TEST(Sparing, PagesThatChangeThroughoutAreOnlySampled) {
+  constexpr PageIndex kPages = 200;
+  Neighbours node(kPages);
+  node.keep_releasing();
+  for (int pass = 0; pass < 1000; ++pass) node.fill(kPages, pass);
+  const auto [releases, peeked] = std::pair(node.releases, node.node.memory.pages_peeked);
+  for (int pass = 0; pass < 1000; ++pass) node.fill(kPages, pass);
+  EXPECT_GT(node.releases - releases, 100);
+  EXPECT_LT(node.node.memory.pages_peeked - peeked, (node.releases - releases) * kPages / 8);
+
+  // They stay when they come to change only in part.
+  const uint64_t misses = node.misses();
+  for (int pass = 0; pass < 100; ++pass) {
+    node.sweep(kPages);
+    node.node.memory.make_system_call(kWorker);
+  }
+  EXPECT_EQ(node.misses(), misses);
+}
+
+TEST(Sparing, AWriterThatCannotBeSilentGetsEachPageOnceInATask) {
+  constexpr PageIndex kPages = 400;
+  Neighbours node(kPages);
+  uint64_t misses = 0;
+  for (int task = 0; task < 3; ++task) {
+    misses = node.misses();
+    for (int pass = 0; pass < 2; ++pass) {
+      for (PageIndex page = 0; page < kPages; ++page) {
+        node.add(page * 7 % kPages);
+        node.node.memory.make_system_call(kWorker);
+      }
+    }
+    node.cluster.save(0, kWorker);
+  }
+  EXPECT_EQ(node.misses() - misses, kPages);
+}
+
+TEST(Sparing, ReleasesStopWaitingForANeighbourThatWritesEachPageOnce) {
+  constexpr PageIndex kPages = 20;
+  Neighbours node(kPages);
+  const auto sections = [&] {
+    for (int section = 0; section < 100; ++section) {
+      node.sweep(kPages);
+      node.node.memory.make_system_call(kWorker);
+      node.cluster.save(0, kNeighbour);
+      node.cluster.save(0, kWorker);
+    }
+    return node.node.memory.pages_peeked;
+  };
+  const uint64_t at_first = sections();
+  EXPECT_GT(at_first, 0);
+  EXPECT_EQ(sections(), at_first);
+}
+
+TEST(Sparing, NoRestoreOfPagesThatAReleaseHasSparedIsExact) {
+  constexpr PageIndex kPages = 200;
+  Neighbours node(kPages);
+  const auto work = [&](int passes) {
+    for (int pass = 0; pass < passes; ++pass) {
+      node.sweep(kPages);
+      node.node.memory.make_system_call(kWorker);
+    }
+  };
+  node.keep_releasing();
+  work(1000);
+  node.stops = true;
+  node.cluster.run_for(1s);
+  work(2);
+  const uint64_t saved = node.saved();
+  const uint64_t releases = node.releases;
+  node.stops = false;
+  node.keep_releasing();
+  work(10);
+  ASSERT_TRUE(node.releases > releases && node.saved() == saved);
+  node.stops = true;
+  node.cluster.expel(0);
+  node.cluster.run_for(1ms);
+  Doubt doubt = Doubt::None;
+  node.cluster.nodes[1].cache.recover(node.segment, Remedy::SavedCopyIfExact,
+                                      [&](const Report& report) { doubt = report.doubt; });
+  node.cluster.run_for(10ms);
+  EXPECT_EQ(doubt, Doubt::LaterEffects);
 }
 
 TEST(Sparing, ASilentProcessThatStopsWritingIsSavedInTheEnd) {
@@ -196,6 +304,23 @@ TEST(Sparing, AReleaseDoesNotWaitUntilADetachedModelIsDropped) {
   cluster.save(0);
   EXPECT_GT(cache.stats().resident_pages, kPages / 2);
   EXPECT_TRUE(cluster.run_until([&] { return cache.stats().resident_pages == 0; }));
+}
+
+TEST(Sparing, AClearedAreaIsSavedOnlyOnceBeforeItsUnprovenSums) {
+  constexpr PageIndex kPages = 1024;
+  Neighbours node(kPages);
+  for (int task = 0; task < 8; ++task) {
+    node.node.memory.bound_to_write = {0, kPages};
+    for (int stripe = 0; stripe < 8; ++stripe) {
+      node.sweep(kPages);
+      node.cluster.save(0, kWorker);
+    }
+    node.sweep(kPages);
+    node.node.memory.bound_to_write = {};
+    node.sweep(kPages);
+    node.cluster.save(0, kWorker);
+  }
+  EXPECT_LT(node.misses(), 3 * kPages / 2);
 }
 
 TEST(Sparing, ASweepWithSeveralPassesIsRarelySavedTwice) {

@@ -53,13 +53,8 @@ class Habits {
   }
 
   void release(size_t node, uint32_t process, SyncCall::Move move) {
-    cluster_.call(node, {.thread = process,
-                         .process = process,
-                         .object = 1,
-                         .key = 1,
-                         .move = move,
-                         .releases = true,
-                         .undone = true});
+    cluster_.call(
+        node, {.thread = process, .process = process, .object = 1, .key = 1, .move = move, .releases = true});
     excused_[node].clear();
     look();
   }
@@ -168,7 +163,9 @@ void expect_releases_to_share_their_work(const PagePolicy& policy) {
   uint32_t released = 0;
   const auto release = [&](uint32_t id) {
     const SyncCall call{.thread = id, .process = id, .key = 1, .releases = true};
-    EXPECT_EQ(cache.begin_call(call, [&] { released += cache.has_unsaved_writes() ? 0 : 1; }), Saving::First);
+    const auto done = [&] { released += cache.has_unsaved_writes() ? 0 : 1; };
+    if (!policy.strict_saves) return cache.release(0, done);
+    EXPECT_EQ(cache.begin_call(call, done), Saving::First);
   };
   release(2);
   const size_t readings = cluster.clock_readings;
@@ -181,7 +178,7 @@ void expect_releases_to_share_their_work(const PagePolicy& policy) {
 
 TEST(StrictSaves, ReleasesThatComeTogetherShareTheirWork) { expect_releases_to_share_their_work({}); }
 
-TEST(NoStrictSaves, ReleasesShareTheWorkOfAWriterThatHasLeft) {
+TEST(NoStrictSaves, DetachesShareTheWorkOfAWriterThatHasLeft) {
   expect_releases_to_share_their_work(kNoStrictSaves);
 }
 

@@ -185,6 +185,12 @@ class TestCluster : public Clock {
     call(index, {.thread = thread, .process = thread, .key = 1, .releases = true});
   }
 
+  // What a detach saves.
+  void leave(size_t index, uint32_t process = 1) {
+    nodes[index].cache.disown(process);
+    await([&](const auto& done) { nodes[index].cache.release(0, done); });
+  }
+
   // A call that succeeds once its process's writes are saved, and no sooner than `lasts`.
   void call(size_t index, const SyncCall& call, Duration lasts = {}) {
     Cache& cache = nodes[index].cache;

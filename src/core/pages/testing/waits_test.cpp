@@ -6,7 +6,7 @@
 namespace keyspan::pages {
 namespace {
 
-constexpr uint64_t kPages = 2048;
+constexpr uint64_t kWaitPages = 2048;
 
 struct PageWaits : testing::Test {
   void write(size_t node, PageRange range, uint64_t value) {
@@ -27,7 +27,7 @@ struct PageWaits : testing::Test {
   }
 
   TestCluster cluster{4};
-  SegmentId segment = cluster.add_segment(kPages);
+  SegmentId segment = cluster.add_segment(kWaitPages);
 };
 
 TEST_F(PageWaits, RecordsThatPassBetweenNodesUnderLocksAreSeldomRecalled) {
@@ -35,25 +35,25 @@ TEST_F(PageWaits, RecordsThatPassBetweenNodesUnderLocksAreSeldomRecalled) {
   for (uint64_t turn = 1; turn <= kTurns; ++turn) {
     const size_t node = cluster.below(4);
     operate(node, SyncCall::Move::Take);
-    write(node, {2 * cluster.below(kPages / 2), 2}, turn);
+    write(node, {2 * cluster.below(kWaitPages / 2), 2}, turn);
     operate(node, SyncCall::Move::Give);
   }
   EXPECT_LT(total(&CacheStats::pages_recalled), 2 * kTurns / 10);
 }
 
 TEST_F(PageWaits, ColumnsAreMappedInFewRanges) {
-  write(0, {0, kPages}, 1);
+  write(0, {0, kWaitPages}, 1);
   cluster.save(0);
   FakeMemory& memory = cluster.nodes[1].memory;
   for (uint64_t step = 1; step <= 2; ++step) {
-    for (PageIndex page = 0; page < kPages; ++page) ASSERT_EQ(cluster.load(1, segment, page), step);
-    if (step == 1) write(0, {0, kPages}, 2);
+    for (PageIndex page = 0; page < kWaitPages; ++page) ASSERT_EQ(cluster.load(1, segment, page), step);
+    if (step == 1) write(0, {0, kWaitPages}, 2);
     cluster.save(0);
   }
   memory.ranges_mapped = 0;
-  for (PageIndex page = 0; page < kPages; page += 6)
+  for (PageIndex page = 0; page < kWaitPages; page += 6)
     ASSERT_EQ(*cluster.access(1, segment, page, Access::Read, 2), 2);
-  EXPECT_LT(memory.ranges_mapped, kPages / 6 / 4);
+  EXPECT_LT(memory.ranges_mapped, kWaitPages / 6 / 4);
 }
 
 TEST_F(PageWaits, ALostEndOfARunNeedsNoNewProof) {

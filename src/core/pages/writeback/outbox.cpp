@@ -1,9 +1,32 @@
 #include "pages/writeback/outbox.h"
 
 #include "base/check.h"
+#include "base/overloaded.h"
 #include "base/probe.h"
 
 namespace keyspan::pages {
+namespace {
+
+constexpr Duration kOvertakingLasts = 500ms;
+
+// Stands for the extent of a key space's Overtakings.
+ExtentId no_extent(KeySpaceId space) { return {space, UINT64_MAX - 1}; }
+
+// Another node may wait for a copy to be dropped, but it tells the shard's repair so itself. An Inspect
+// goes to every shard, and to hurry all is to hurry none.
+bool may_be_waited_for(const Command& command) {
+  return std::visit(Overloaded{
+                        [](const Request& request) { return !request.patient; },
+                        [](const Return& returned) { return returned.rights.any(); },
+                        [](const Forewarn&) { return false; },
+                        [](const Unwanted&) { return false; },
+                        [](const Inspect&) { return false; },
+                        [](const auto&) { return true; },
+                    },
+                    command);
+}
+
+}  // namespace
 
 void Outbox::begin(const Origin& self, ShardPort& port) {
   KS_CHECK(port_ == nullptr);
@@ -27,7 +50,7 @@ void Outbox::end(const std::vector<Departure>& held) {
   for (auto& [shard, session] : sessions_) {
     for (Unsaved& unsaved : session.unsaved) {
       if (unsaved.work != nullptr) unsaved.returned.destroyed = unsaved.work->destroyed();
-      add(unsaved.space, unsaved.returned);
+      if (!unsaved.overtaking_until) add(unsaved.space, unsaved.returned);
     }
     session.unsaved.clear();
   }
@@ -45,6 +68,7 @@ void Outbox::end(const std::vector<Departure>& held) {
   }
   for (auto& [shard, session] : sessions_) session.last_grant = 0;
   port_ = nullptr;
+  overtakings_.clear();
   awaiting_deaths_ = false;
   first_wave_.clear();
   second_wave_.clear();
@@ -61,6 +85,11 @@ void Outbox::end(const std::vector<Departure>& held) {
 }
 
 void Outbox::send(ShardId shard, const Command& command) { queue(shard, {command}); }
+
+void Outbox::answer(ShardId shard, const AskAlive& question) {
+  if (std::exchange(sessions_[shard].answered, question) != question)
+    port_->submit(shard, encode_command(Alive{question.extent, stamp()}));
+}
 
 void Outbox::queue(ShardId shard, Queued queued) {
   KS_CHECK(port_ != nullptr);
@@ -89,8 +118,47 @@ void Outbox::discard_departures(ShardId shard) {
   }
 }
 
+// No two are equal, however coarse the clock.
+Time Outbox::stamp() { return last_stamp_ = std::max(clock_.now(), last_stamp_ + 1ns); }
+
+// By now no thread can store to a Return's pages, and a Request is not yet granted.
+void Outbox::stamp(ShardId shard, Command& command) {
+  std::visit(Overloaded{
+                 [&](Request& request) {
+                   if (request.access == Access::Read) return;
+                   request.sent = stamp();
+                   last_asked_ = shard;
+                 },
+                 [&](Return& returned) {
+                   if (returned.changed.any()) returned.sent = stamp();
+                 },
+                 [&](RemoteExec& exec) { exec.sent = stamp(); },
+                 [&](Clear& clear) { clear.sent = stamp(); },
+                 [](auto&) {},
+             },
+             command);
+}
+
+Outbox::Marks Outbox::overtake(KeySpaceId space, ShardId shard) {
+  const Time now = stamp();
+  if (!overtakings_.contains(space))
+    absl::erase_if(overtakings_, [&](const auto& entry) { return entry.second.sent_until < now; });
+  Overtakings& known = overtakings_[space];
+  if (known.sent_until < now + kOvertakingLasts / 2) {
+    KS_PROBE("pages: calls overtake stores");
+    known.sent_until = now + kOvertakingLasts + 2 * known.lateness;
+    send(shard, Overtaking{tag_of(account_of(0, space)), known.sent_until});
+    sessions_[shard].unsaved.push_back({.space = space,
+                                        .returned = {no_extent(space)},
+                                        .ticket = open_ticket(space, no_extent(space), ticket_),
+                                        .overtaking_until = known.sent_until});
+  }
+  return now <= known.saved_until ? Marks() : Marks{{no_extent(space), mark()}};
+}
+
 void Outbox::dispatch(ShardId shard, Queued queued) {
   Command& command = queued.command;
+  stamp(shard, command);
   if (queued.work != nullptr) {
     auto* handed = std::get_if<HandBack>(&command);
     (handed != nullptr ? handed->destroyed : std::get<Return>(command).destroyed) |= queued.work->destroyed();
@@ -101,7 +169,8 @@ void Outbox::dispatch(ShardId shard, Queued queued) {
     auto queue = wave->find(shard);
     if (queue != wave->end()) return queue->second.push_back(encode_command(command));
   }
-  port_->submit(shard, encode_command(command));
+  may_be_waited_for(command) ? port_->submit(shard, encode_command(command))
+                             : port_->submit_unawaited(shard, encode_command(command));
 }
 
 void Outbox::wait_for_deaths(ShardId shard) {
@@ -225,8 +294,14 @@ void Outbox::confirm_oldest(Session& session) {
     return session.hand_backs.pop_front();
   }
   KS_CHECK(!session.unsaved.empty());
-  close_ticket(session.unsaved.front().returned.extent, session.unsaved.front().ticket);
-  unsaved_bytes_ -= session.unsaved.front().returned.data.bytes.size();
+  const Unsaved& oldest = session.unsaved.front();
+  if (oldest.overtaking_until) {
+    Overtakings& known = overtakings_[oldest.space];
+    known.saved_until = std::max(known.saved_until, *oldest.overtaking_until);
+    known.lateness = std::max(clock_.now() - *oldest.overtaking_until, Duration());
+  }
+  close_ticket(oldest.returned.extent, oldest.ticket);
+  unsaved_bytes_ -= oldest.returned.data.bytes.size();
   session.unsaved.pop_front();
 }
 

@@ -22,7 +22,8 @@ class Outbox {
   using Ticket = uint64_t;
   using Marks = absl::btree_map<ExtentId, Ticket>;
 
-  Outbox(const Settings& settings, Memory& memory) : settings_(settings), memory_(memory) {}
+  Outbox(const Settings& settings, const Clock& clock, Memory& memory)
+      : settings_(settings), clock_(clock), memory_(memory) {}
 
   // Sends what earlier incarnations have left to hand back.
   void begin(const Origin& self, ShardPort& port);
@@ -35,11 +36,23 @@ class Outbox {
   bool may_return(const Origin& expelled) const { return port_->may_return(expelled); }
   std::optional<Incarnation> awaits_machine(ShardId shard) const { return port_->awaits_machine(shard); }
 
+  // At once, ahead of whatever is held back, since a line waits for it.
+  void answer(ShardId shard, const AskAlive& question);
+
   // For a command that shows others a write.
   void send_after_deaths(ShardId shard, const Command& command);
 
   // The pages stay unsaved under `ticket` until the shard confirms them.
   void give_back(ShardId shard, Departure departure, Ticket ticket);
+
+  // A call of the key space is about to take effect ahead of earlier stores. A shard must know that first, or
+  // a restore after a crash would pass for exact. One word lasts a while, and is renewed early, so few calls
+  // wait. Returns what this one must wait for. That is unsaved work of the key space, so a release waits for
+  // it anyway.
+  Marks overtake(KeySpaceId space, ShardId shard);
+
+  // The same, after a write. Any page shard would do, and the node has lately needed this one.
+  Marks overtake(KeySpaceId space) { return overtake(space, last_asked_); }
 
   // Sends what has been waiting for Memory's work in the background, if that is done.
   bool has_departures() const;
@@ -88,6 +101,13 @@ class Outbox {
     Return returned;
     Ticket ticket = 0;
     std::shared_ptr<Background> work;
+    std::optional<Time> overtaking_until;  // set if it is an Overtaking, and no Return
+  };
+
+  struct Overtakings {
+    Time sent_until = Time::min();
+    Time saved_until = Time::min();
+    Duration lateness{};  // by which the last word had expired when it was saved; the next must outlast that
   };
 
   struct Salvaged {
@@ -98,6 +118,7 @@ class Outbox {
 
   struct Session {
     GrantNumber last_grant = 0;
+    AskAlive answered;
     std::list<Salvaged> hand_backs;  // sent first, and so confirmed first
     std::list<Unsaved> unsaved;
   };
@@ -119,6 +140,8 @@ class Outbox {
   using Queues = absl::btree_map<ShardId, std::vector<Bytes>>;
 
   Ticket open_ticket(KeySpaceId space, const ExtentId& extent, Ticket ticket);
+  Time stamp();
+  void stamp(ShardId shard, Command& command);
   void finish_waiters_for(KeySpaceId space);
   void queue(ShardId shard, Queued queued);
   void dispatch(ShardId shard, Queued queued);
@@ -128,7 +151,11 @@ class Outbox {
   void confirm_oldest(Session& session);
 
   const Settings& settings_;
+  const Clock& clock_;
   Memory& memory_;
+  Time last_stamp_ = Time::min();
+  ShardId last_asked_ = 0;  // for a write right
+  absl::btree_map<KeySpaceId, Overtakings> overtakings_;
   ShardPort* port_ = nullptr;
   Incarnation incarnation_ = kNoIncarnation;
   std::map<ShardId, Session> sessions_;

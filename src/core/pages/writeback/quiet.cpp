@@ -1,7 +1,9 @@
 #include "pages/writeback/quiet.h"
 
 namespace keyspan::pages {
+namespace {
 
+// Stores a checksum of each page, by its place in the extent. Returns those whose sums have changed.
 PageSet update_sums(Memory& memory, const ExtentId& extent, const PageSet& pages,
                     std::vector<uint64_t>& sums) {
   sums.resize(kExtentPages);
@@ -16,6 +18,8 @@ PageSet update_sums(Memory& memory, const ExtentId& extent, const PageSet& pages
   return changed;
 }
 
+}  // namespace
+
 void QuietWatch::watch(const ExtentId& extent, Time now) {
   if (watched_.try_emplace(extent, Watched{now + period_}).second) schedule_.emplace(now + period_, extent);
 }
@@ -25,7 +29,7 @@ void QuietWatch::gave_up(const Holding& holding) {
   if (found == watched_.end()) return;
   found->second.summed &= holding.open;
   found->second.spared &= holding.writable;
-  if (holding.writable != holding.kept) return;
+  if (holding.writable != holding.kept()) return;
   schedule_.erase({found->second.due, holding.id});
   watched_.erase(found);
 }
@@ -39,7 +43,7 @@ QuietWatch::Verdict QuietWatch::check(const Holding& holding, const PageSet& exe
   const PageSet unused = holding.writable - holding.open;
   watched.spared = (unused & holding.foreseen) - watched.spared;
   Verdict verdict{unused - watched.spared};
-  const PageSet pages = holding.open - holding.kept - exempt;
+  const PageSet pages = holding.open - holding.kept() - exempt;
   const PageSet changed = update_sums(memory_, holding.id, pages, watched.sums) & watched.summed;
   verdict.quiet |= (pages & watched.summed) - changed;
   watched.summed = pages | (watched.summed & exempt);

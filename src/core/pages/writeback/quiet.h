@@ -8,11 +8,7 @@
 
 namespace keyspan::pages {
 
-// Stores a checksum of each page, by its place in the extent. Returns those whose sums have changed.
-PageSet update_sums(Memory& memory, const ExtentId& extent, const PageSet& pages,
-                    std::vector<uint64_t>& sums);
-
-// Finds the writable pages, outside private runs, that are no longer being written.
+// Finds the writable pages that are no longer being written. In lazy segments it finds only unused rights.
 //
 // Protecting a page to learn of its next write would slow a steady writer, so the pages are compared by
 // checksum once a period instead. A wrong verdict only saves a page early.
@@ -28,7 +24,7 @@ class QuietWatch {
   // The extent has write rights. Watching it twice changes nothing.
   void watch(const ExtentId& extent, Time now);
 
-  // Call after the holding has given up write rights, or kept pages.
+  // Call after the holding has given up write rights, or may have only kept ones left.
   void gave_up(const Holding& holding);
 
   Time next_deadline() const { return schedule_.empty() ? kNever : schedule_.begin()->first; }

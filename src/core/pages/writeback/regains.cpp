@@ -3,7 +3,7 @@
 namespace keyspan::pages {
 namespace {
 
-constexpr Duration kLongestWait = 10ms;  // a longer one is a failure's doing
+constexpr Duration kLongestRegain = 10ms;  // a longer one is a failure's doing
 constexpr uint64_t kRecentPages = 2048;
 constexpr int kDearness = 16;
 constexpr int kPeriodsOfLooking = 4;
@@ -11,7 +11,7 @@ constexpr int kPeriodsOfLooking = 4;
 // The parts of a wait that become credit, for a new page and for a lost one.
 constexpr int kNewShare = 16;
 constexpr int kLostShare = 2;
-constexpr Duration kMostCredit = 400ms;
+constexpr Duration kMostRegainCredit = 400ms;
 
 }  // namespace
 
@@ -28,6 +28,7 @@ unsigned Regains::on_opened(const Fault& fault, const ExtentId& extent, const Pa
   account.extents = process.pages.size();
   const PageSet lost = pages & known.opened;
   account.regained += lost.count();
+  if (lost.any()) account.vain_waits = 0;
   account.missing -= std::min<uint64_t>(account.missing, (lost & known.regained).count());
   known.opened |= pages;
   known.regained |= lost;
@@ -35,15 +36,21 @@ unsigned Regains::on_opened(const Fault& fault, const ExtentId& extent, const Pa
   if (first) std::tie(account.began, account.waited) = std::pair(now, Duration());
 
   if (const auto missed = missed_at_.extract(fault.thread)) {
-    const Duration wait = std::min(now - missed.mapped(), kLongestWait);
+    const Duration wait = std::min(now - missed.mapped(), kLongestRegain);
     ++account.waits;
     account.last_wait = now;
     account.waited += wait;
     process.recent_wait += wait;
+    if (lost.any()) process.recent_wait_for_losses += wait;
     add_credit(fault.process, wait / (lost.any() ? kLostShare : kNewShare));
   }
   process.recent_pages += pages.count();
   account.page_cost = process.recent_wait / process.recent_pages;
+  account.loss_cost = process.recent_wait_for_losses / std::max<uint64_t>(process.recent_losses, 1);
+  if (process.recent_losses > kRecentPages) {
+    process.recent_losses /= 2;
+    process.recent_wait_for_losses /= 2;
+  }
   if (process.recent_pages > kRecentPages) {
     process.recent_pages /= 2;
     process.recent_wait /= 2;
@@ -57,6 +64,7 @@ void Regains::on_lost(uint32_t id, const ExtentId& extent, const PageSet& pages,
   const auto known = process->second.pages.find(extent);
   if (known == process->second.pages.end()) return;
   if (recalled) known->second = {known->second.opened - pages, known->second.regained - pages};
+  process->second.recent_losses += (pages & known->second.opened).count();
   process->second.account.missing += (pages & known->second.regained).count();
 }
 
@@ -76,14 +84,16 @@ Footprint Regains::opened(uint32_t process) {
 }
 
 void Regains::on_awaited(uint32_t process, Duration wait, Duration gained) {
-  processes_[process].account.awaited += wait;
+  Account& account = processes_[process].account;
+  account.awaited += wait;
+  account.vain_waits = gained == Duration() ? account.vain_waits + 1 : 0;
   add_credit(process, gained - wait);
 }
 
 void Regains::add_credit(uint32_t process, Duration change) {
   Account& account = processes_[process].account;
-  account.credit =
-      std::clamp(account.credit + change, Duration(), std::max(kMostCredit, account.waited / kNewShare));
+  account.credit = std::clamp(account.credit + change, Duration(),
+                              std::max(kMostRegainCredit, account.waited / kNewShare));
 }
 
 bool Regains::is_too_dear(uint32_t process, Duration period, Time now) {

@@ -24,13 +24,18 @@ class Regains {
     uint64_t missing = 0;   // pages that it has regained before, and lacks now
     Duration awaited{};     // by the releases of others
 
-    Duration page_cost{};  // the usual wait for one
-    Duration credit{};     // for how long others' releases may wait to keep its pages for it
+    Duration page_cost{};     // the usual wait for one
+    Duration loss_cost{};     // and for each that is taken before its own release
+    Duration credit{};        // for how long others' releases may wait to keep its pages for it
+    unsigned vain_waits = 0;  // of those releases, since one spared a page or it regained one
 
     // Since it last had no page to write.
     Time began;
     Duration waited{};
     Time last_wait;
+
+    // A proof may give a work area at once, and none give it back.
+    Duration dearest() const { return std::max(page_cost, loss_cost); }
   };
 
   // `misses` if the thread must wait for a right to write.
@@ -70,6 +75,8 @@ class Regains {
     absl::btree_map<ExtentId, Pages> pages;
     Duration recent_wait{};
     uint64_t recent_pages = 0;
+    Duration recent_wait_for_losses{};
+    uint64_t recent_losses = 0;
   };
 
   void add_credit(uint32_t process, Duration change);

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "pages/writeback/fingerprints.h"
 #include "pages/writeback/saver.h"
 
 namespace keyspan::pages {
@@ -36,7 +37,7 @@ class RewriteWatch {
  private:
   struct Part {
     PageSet unchanged;
-    std::vector<uint64_t> sums;  // by place in the extent
+    Fingerprints prints;
   };
 
   struct Round {
@@ -45,6 +46,7 @@ class RewriteWatch {
     Time began = kNever;
     Time deadline;  // moves on with each page that is spared
     Time limit;
+    Duration hope{};  // its first length
     Duration gained{};
     uint64_t regained = 0;  // the account's count, at the last look
     bool awaits_regains = false;
@@ -53,6 +55,7 @@ class RewriteWatch {
     Time look_at;
     ExtentId cursor;
     bool thorough = false;
+    bool trusts_samples = true;
   };
 
   // A change counts only for releases that began before the first sum, so later ones share the next round.
@@ -65,7 +68,7 @@ class RewriteWatch {
   bool can_await_regains(uint32_t process);
   void begin(uint32_t process, Round& round);
   bool look(uint32_t process, Round& round);
-  unsigned compare(const Holding& holding, Part& part, bool thorough, unsigned& work);
+  unsigned compare(const Holding& holding, Part& part, const Round& round, unsigned& work);
   void end(uint32_t process, const Round& round);
 
   const Clock& clock_;
@@ -76,6 +79,7 @@ class RewriteWatch {
   Regains& regains_ = saver_.regains();
   std::map<std::pair<uint32_t, KeySpaceId>, Line> lines_;
   std::map<std::pair<uint32_t, KeySpaceId>, Round> passing_;
+  absl::btree_map<ExtentId, PageSet> dense_;  // see Fingerprints
 };
 
 }  // namespace keyspan::pages

@@ -7,8 +7,8 @@
 #include "pages/hot/dwell_times.h"
 #include "pages/hot/pins.h"
 #include "pages/prefetch/shared_ends.h"
+#include "pages/prefetch/sharing.h"
 #include "pages/writeback/outbox.h"
-#include "pages/writeback/private_runs.h"
 #include "pages/writeback/quiet.h"
 #include "pages/writeback/regains.h"
 #include "pages/writeback/writers.h"
@@ -38,6 +38,8 @@ class Saver {
   // Flushes those of the pages that are writable, and takes back the guesses to write the others.
   void withdraw(const Holding& holding, const PageSet& pages);
 
+  void on_unbusy(const ExtentId& extent);
+
   // Gives up all of a holding whose segment is being detached.
   void on_detach(const Holding& holding);
 
@@ -59,10 +61,7 @@ class Saver {
   // A long scan has finished writing the extent. It is saved now, unless it is being rewritten.
   void write_behind(Holding& holding);
 
-  // See PrivateRuns.
-  PageSet keep_private(Holding& holding, const PageSet& pages, unsigned times);
   SharedEnds& shared_ends() { return shared_ends_; }
-  PrivateRuns& private_runs() { return private_runs_; }
   Writers& writers() { return writers_; }
   Keeps& keeps() { return keeps_; }
   Regains& regains() { return regains_; }
@@ -129,7 +128,6 @@ class Saver {
   const Pins& pins_;
   CacheStats& stats_;
   QuietWatch quiet_;
-  PrivateRuns private_runs_;
   Writers writers_;
   Keeps keeps_{holdings_};
   Regains regains_;

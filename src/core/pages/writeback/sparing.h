@@ -16,6 +16,7 @@ class Sparing {
       : clock_(clock),
         holdings_(holdings),
         saver_(saver),
+        outbox_(outbox),
         rewrites_(clock, memory, holdings, saver, outbox),
         sweeps_(holdings, saver, outbox) {}
 
@@ -48,6 +49,7 @@ class Sparing {
     unsigned silences = 0;              // how many more to begin, unless one is of use
     unsigned restarting = 0;            // faults, whose pages are saved at once
     int reluctance = kLeastReluctance;  // to restart, which doubles until a silence lasts
+    uint64_t most_waits_at_look = 0;
 
     // Since its own last release.
     uint64_t waits_at_look = 0;
@@ -65,6 +67,7 @@ class Sparing {
   const Clock& clock_;
   Holdings& holdings_;
   Saver& saver_;
+  Outbox& outbox_;
   Writers& writers_ = saver_.writers();
   Regains& regains_ = saver_.regains();
   RewriteWatch rewrites_;

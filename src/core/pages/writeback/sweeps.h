@@ -44,6 +44,7 @@ class Sweeps {
     bool has_released = false;             // a sweep
     unsigned pause = 0;                    // releases of sweeps, until it is tried again
     unsigned next_pause = 4;
+    unsigned lone_returns = 0;          // to single saved pages, since its release
     Duration page_time = 1s;            // what it usually takes to write one
     std::array<uint64_t, 2> lengths{};  // of the sweeps that it released last
     Time opened_at;

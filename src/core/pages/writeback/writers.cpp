@@ -22,7 +22,7 @@ PageSet Writers::Extent::mapped_beside(uint32_t process) const {
 void Writers::on_mapped(const Fault& fault, const Holding& holding, const PageSet& pages, Access access,
                         bool watched) {
   const uint32_t id = fault.process;
-  const Process& process = processes_[id];
+  Process& process = processes_[id];
   Extent& extent = extents_[holding.id];
   const PageSet shared = id == kStranger ? pages : pages & extent.mapped_beside(id);
   extent.common |= shared;
@@ -30,8 +30,11 @@ void Writers::on_mapped(const Fault& fault, const Holding& holding, const PageSe
     use.sole -= shared;
     if ((use.writable & shared).any() && !KS_PLANTED_BUG("unseen-reader")) reveal(user);
   }
-  use_of(id, holding.id).sole |= pages - shared;
-  use_of(id, holding.id).faulted |= pages & holding.id.clip({fault.page, 1});
+  if (pages != shared) use_of(id, holding.id).sole |= pages - shared;
+  if (const PageSet faulted = pages & holding.id.clip({fault.page, 1}); faulted.any()) {
+    extent.faulted[id] |= faulted;
+    process.used.insert(holding.id);
+  }
   if (access == Access::Read) return;
 
   // An open page may hold the writes of a process that has gone.
@@ -70,29 +73,50 @@ bool Writers::shares_writable(uint32_t id) const {
 }
 
 // Whoever reads a saved page may learn from it of its writer's earlier writes.
-void Writers::on_return(const Return& returned) {
+void Writers::on_return(const Return& returned, Outbox::Ticket ticket) {
   const auto found = extents_.find(returned.extent);
   if (found == extents_.end()) return;
   Extent& extent = found->second;
   extent.common -= returned.dropped;
   for (auto& [user, use] : extent.uses) {
     use.sole -= returned.dropped;
-    use.faulted -= returned.dropped;
     const PageSet lost = use.writable & returned.rights;
     if (lost.none()) continue;
     if (!KS_PLANTED_BUG("unseen-save")) reveal(user);
     Process& process = processes_.at(user);
-    if (!is_lazy(returned.extent.segment)) process.strict_pages -= lost.count();
+    if (!is_lazy(returned.extent.segment)) {
+      process.strict_pages -= lost.count();
+      process.returned_under = std::max(process.returned_under, std::optional(ticket));
+    }
     use.writable -= lost;
     if (use.writable.none()) process.extents.erase(returned.extent);
   }
   absl::erase_if(extent.uses, [&](const auto& entry) {
     const auto& [user, use] = entry;
-    if ((use.sole | use.writable | use.faulted | use.area).any()) return false;
-    processes_.at(user).used.erase(returned.extent);
+    if ((use.sole | use.writable | use.area).any()) return false;
+    if (!extent.faulted.contains(user)) processes_.at(user).used.erase(returned.extent);
     return true;
   });
-  if (extent.uses.empty() && extent.common.none()) extents_.erase(found);
+  if (returned.dropped.any()) {
+    absl::erase_if(extent.faulted, [&](auto& entry) {
+      entry.second -= returned.dropped;
+      if (entry.second.any()) return false;
+      if (!extent.uses.contains(entry.first)) processes_.at(entry.first).used.erase(returned.extent);
+      return true;
+    });
+  }
+  if (extent.uses.empty() && extent.faulted.empty() && extent.common.none()) extents_.erase(found);
+}
+
+bool Writers::has_unsaved(uint32_t caller, KeySpaceId space, const Outbox& outbox) {
+  return std::ranges::any_of(processes_, [&](const auto& entry) {
+    const auto& [id, process] = entry;
+    if (process.returned_under && !outbox.is_space_saved(space, *process.returned_under)) return true;
+    if (process.strict_pages == 0) return false;
+    if (id == caller || id == kStranger) return true;
+    const SegmentInfo* segment = holdings_.attached(process.extents.begin()->segment);
+    return (segment == nullptr || segment->space == space) && !is_silent(id);
+  });
 }
 
 PageSet Writers::worth_mapping(const Fault& fault, const ExtentId& id, const PageSet& pages) const {
@@ -118,6 +142,7 @@ void Writers::bequeath(uint32_t id, std::optional<SegmentId> segment) {
   for (auto next = used.lower_bound({segment.value_or(0), 0});
        next != used.end() && next->segment == segment.value_or(next->segment); ++next) {
     Extent& extent = extents_.at(*next);
+    if (!extent.uses.contains(id)) continue;
     Use& use = extent.uses.at(id);
     extent.common |= std::exchange(use.sole, {});
     use.area = {};
@@ -131,7 +156,10 @@ void Writers::bequeath(uint32_t id, std::optional<SegmentId> segment) {
 void Writers::forget_process(uint32_t id) {
   if (id == kStranger || !processes_.contains(id)) return;
   bequeath(id);
-  for (const ExtentId& extent : processes_.at(id).used) extents_.at(extent).uses.erase(id);
+  for (const ExtentId& extent : processes_.at(id).used) {
+    extents_.at(extent).uses.erase(id);
+    extents_.at(extent).faulted.erase(id);
+  }
   processes_.erase(id);
 }
 
@@ -139,9 +167,10 @@ void Writers::forget_segment(SegmentId segment) {
   for (auto next = extents_.lower_bound({segment, 0});
        next != extents_.end() && next->first.segment == segment; next = extents_.lower_bound({segment, 0})) {
     const ExtentId extent = next->first;
-    on_return({.extent = extent, .rights = PageSet::all()});
+    on_return({.extent = extent, .rights = PageSet::all()}, 0);
     if (const auto left = extents_.extract(extent)) {
       for (const auto& [user, use] : left.mapped().uses) processes_.at(user).used.erase(extent);
+      for (const auto& [user, pages] : left.mapped().faulted) processes_.at(user).used.erase(extent);
     }
   }
 }
@@ -199,8 +228,8 @@ PageSet Writers::mapped_beside(uint32_t process, const ExtentId& id) const {
 PageSet Writers::faulted_beside(uint32_t process, const ExtentId& id) const {
   PageSet pages;
   if (const auto extent = extents_.find(id); extent != extents_.end()) {
-    for (const auto& [user, use] : extent->second.uses) {
-      if (user != process) pages |= use.faulted;
+    for (const auto& [user, faulted] : extent->second.faulted) {
+      if (user != process) pages |= faulted;
     }
   }
   return pages;

@@ -7,6 +7,7 @@
 
 #include "pages/cache/holdings.h"
 #include "pages/prefetch/footprint.h"
+#include "pages/writeback/outbox.h"
 
 namespace keyspan::pages {
 
@@ -22,7 +23,7 @@ class Writers {
   // Call before the holding exposes the pages. A silence can begin only if the process is `watched`.
   void on_mapped(const Fault& fault, const Holding& holding, const PageSet& pages, Access access,
                  bool watched);
-  void on_return(const Return& returned);
+  void on_return(const Return& returned, Outbox::Ticket ticket);
 
   // Leaves out other processes' areas, unless the fault is in one. Mapping them would end their silence.
   PageSet worth_mapping(const Fault& fault, const ExtentId& extent, const PageSet& pages) const;
@@ -49,6 +50,10 @@ class Writers {
   Footprint writable(uint32_t process) const;
   PageSet writable(uint32_t process, const ExtentId& extent) const;
 
+  // Whether a crash could lose a store to a strict page that the caller can know of: its own, or that of any
+  // process in its key space that is not silent.
+  bool has_unsaved(uint32_t caller, KeySpaceId space, const Outbox& outbox);
+
   // The pages that some other process may map, and those on which one has faulted.
   PageSet mapped_beside(uint32_t process, const ExtentId& extent) const;
   PageSet faulted_beside(uint32_t process, const ExtentId& extent) const;
@@ -70,23 +75,24 @@ class Writers {
   struct Use {
     PageSet sole;  // nobody else maps these
     PageSet writable;
-    PageSet faulted;  // the others were only mapped along with these
-    PageSet area;     // writable at some time
+    PageSet area;  // writable at some time
   };
 
   // A page counts as mapped until the node drops it.
   struct Extent {
     PageSet common;
-    absl::btree_map<uint32_t, Use> uses;  // by process
+    absl::btree_map<uint32_t, Use> uses;         // by process; a crowd of readers has none
+    absl::btree_map<uint32_t, PageSet> faulted;  // the same; other pages were only mapped along with these
 
     PageSet mapped_beside(uint32_t process) const;
   };
 
   struct Process {
-    absl::btree_set<ExtentId> used;     // where it has a Use
+    absl::btree_set<ExtentId> used;     // where it has a Use, or has faulted
     absl::btree_set<ExtentId> extents;  // that it can write
     uint64_t strict_pages = 0;          // in them
     uint64_t bequests = 0;              // of which it may be the heir, and that `extents` has taken in
+    std::optional<Outbox::Ticket> returned_under;  // the last of its strict pages
   };
 
   Use& use_of(uint32_t process, const ExtentId& extent);

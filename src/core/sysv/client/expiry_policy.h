@@ -15,6 +15,7 @@ class ExpiryPolicy {
   ExpiryPolicy(const Clock& clock, size_t shards) : clock_(clock), homes_(shards) {}
 
   WallTime now_at(ShardId home) const { return clock_.wall() + homes_[home].lead; }
+  Duration usual_life(ShardId home) const;
   Expiry first(ShardId home, Time alarm) const;
 
   // For a call that its home has given back. It gets longer each time, so that it arrives in the end.
@@ -29,7 +30,6 @@ class ExpiryPolicy {
     Duration last_call{};  // so that an overloaded home does not get each call twice
   };
 
-  Duration usual_life(ShardId home) const;
   Duration cut_short(Duration life, Time alarm, Duration round_trip) const;
 
   const Clock& clock_;

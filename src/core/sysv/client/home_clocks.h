@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
 #include <vector>
 
 #include "sysv/protocol.h"
@@ -9,32 +12,37 @@ namespace keyspan::sysv {
 // What a node knows of its homes' steady clocks. A notice was made before it was heard, so the home's clock
 // has since gained at least as much as the node's own. Delays only make these dates earlier, and wall clocks
 // play no part.
+//
+// An agent dates all the shards that it heads by one clock, so a notice from any of them serves for the
+// others. The map names an epoch only once the earlier ones are sealed, so their steps rightly count as past.
 class HomeClocks {
  public:
-  HomeClocks(const Clock& clock, size_t shards) : clock_(clock), readings_(shards) {}
+  struct Head {
+    Epoch epoch = 0;
+    NodeId node = kNoNode;
+  };
 
-  void hear(ShardId home, const Moment& made) {
-    if (precedes(earliest(home), made)) readings_[home] = {made, clock_.now()};
-  }
+  HomeClocks(const Clock& clock, size_t shards) : clock_(clock), of_shards_(shards) {}
+
+  // By this node's map.
+  std::function<std::optional<Head>(ShardId)> head_of = [](ShardId) { return std::nullopt; };
+
+  void hear(ShardId home, const Moment& made);
 
   // The least that the home's clock can read now.
-  Moment earliest(ShardId home) const {
-    if (!readings_[home]) return {};
-    const auto& [made, heard] = *readings_[home];
-    const Duration since = clock_.now() - heard;
-    return {made.epoch, made.time + since - since / kPartsPerDrift};
-  }
+  Moment earliest(ShardId home) const;
 
  private:
-  static constexpr int kPartsPerDrift = 1000;  // NTP slews each of two clocks by up to half of that
-
   struct Reading {
     Moment made;
     Time heard;
+
+    Moment at(Time now) const;
   };
 
   const Clock& clock_;
-  std::vector<std::optional<Reading>> readings_;
+  absl::flat_hash_map<NodeId, Reading> of_heads_;
+  std::vector<std::optional<Reading>> of_shards_;  // from epochs that the map does not show
 };
 
 }  // namespace keyspan::sysv

@@ -32,7 +32,7 @@ class SaveQueue {
   std::vector<Invoke> on_saved(Place place);
   std::vector<Invoke> take_calls_of(UndoList list);
 
-  void hold_result(const Invoke& invoke) { held_.emplace(invoke.id, Held{invoke.subject.undo}); }
+  void hold_result(CallId call, UndoList list) { held_.emplace(call, Held{list}); }
   bool holds_result(CallId call) const { return held_.contains(call); }
   void keep_result(CallId call, std::function<void()> give) { held_.at(call).give = std::move(give); }
 

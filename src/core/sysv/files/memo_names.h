@@ -16,7 +16,11 @@ enum class Topic : uint64_t {
   SemaphoreLink,
   KeysLastUse,
   PathsLastDevice,
-  PathWasOnDevice
+  PathWasOnDevice,
+  JobsKey,
+  JobRemoved,
+  SemaphoreAdopted,
+  CachedStamp,
 };
 
 // Never 0.

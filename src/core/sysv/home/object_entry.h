@@ -44,14 +44,9 @@ struct ObjectEntry {
       return call != nullptr && call->from == from && call->id == update.call;
     });
     if (task == backlog.end()) return;
-    if (update.verb == Update::Verb::Interrupt) {
-      std::get<Call>(*task).interrupted = update.error;
-    } else if (update.verb != Update::Verb::Withdraw) {
-      std::get<Call>(*task).note_parking(update.verb);
-    } else {
-      context.reply(std::get<Call>(*task), -kNeverSlept);
-      backlog.erase(task);
-    }
+    if (!update.is<verb::Withdraw>()) return std::get<Call>(*task).note(update);
+    context.reply(std::get<Call>(*task), -kNeverSlept);
+    backlog.erase(task);
   }
 
   bool holds_up(const Call& call, const StepContext& context) {

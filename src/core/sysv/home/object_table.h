@@ -53,21 +53,40 @@ class ObjectTable {
   }
 
   void update(const Origin& from, const Update& update, const StepContext& context) {
-    const bool withdraws = update.verb == Update::Verb::Withdraw;
-    if (withdraws &&
+    if (update.is<verb::Withdraw>() &&
         (standstill_.withdraw(from, update.call, context) || recount_.withdraw(from, update.call, context)))
       return;
     Entry* entry = find(update.object, false);
     if (entry == nullptr) return;
-    using enum Update::Verb;
-    if (withdraws || update.verb == Interrupt || update.verb == Park || update.verb == Unpark)
+    if (update.is<verb::Withdraw, verb::Interrupt, verb::Parking>())
       entry->update_backlog(from, update, context);
     apply(*entry, from, update, context);
+  }
+
+  void thaw(const Origin& from, int32_t id, const StepContext& context) {
+    if constexpr (!kIsSegment) {
+      if (Entry* entry = find(id, false)) {
+        entry->object.resume(from, context);
+        drain(*entry, context);
+      }
+    }
   }
 
   bool show_asleep(const Origin& from, const Ping& ping, const StepContext& context) {
     if constexpr (!kIsSegment) {
       if (Object* object = find_object(ping.object)) return object->show_asleep(from, ping, context);
+    }
+    return false;
+  }
+
+  // False if there is no such object.
+  bool ask_woken(const Origin& from, const AskWoken& ask, const StepContext& context) {
+    if constexpr (!kIsSegment) {
+      if (Object* object = find_object(ask.object)) {
+        object->ask_woken(from, ask);
+        object->answer_askers(false, context);
+        return true;
+      }
     }
     return false;
   }
@@ -339,8 +358,8 @@ class ObjectTable {
     if constexpr (kIsSet) {
       const size_t doubts = entry.object.doubts();
       entry.object.update(from, update, context);
-      if (update.verb == Update::Verb::Alive) return;
-      if (update.verb == Update::Verb::Claim && entry.object.doubts() == doubts) return pay(entry, context);
+      if (update.is<verb::Alive>()) return;
+      if (update.is<verb::Claim>() && entry.object.doubts() == doubts) return pay(entry, context);
     } else if constexpr (!kIsSegment) {
       entry.object.update(from, update, context);
     }
@@ -377,6 +396,7 @@ class ObjectTable {
 
   void pay(Entry& entry, const StepContext& context) {
     for (const SemaphoreSet::Owed& owed : entry.object.take_due()) confirm(owed, context);
+    entry.object.answer_askers(entry.removed, context);
   }
 
   void readmit(Call&& call, const StepContext& context) {
@@ -456,7 +476,10 @@ class ObjectTable {
       }
       pay(entry, context);
     }
-    if constexpr (Object::kKind == Kind::Queue) object.answer_senders(entry.removed, context);
+    if constexpr (Object::kKind == Kind::Queue) {
+      object.answer_senders(entry.removed, context);
+      object.answer_askers(entry.removed, context);
+    }
     if constexpr (kIsSegment) entry.removed = object.abandoned();
     entry.charge(context);
     if (!entry.removed) return;

@@ -3,8 +3,6 @@
 namespace keyspan::sysv {
 namespace {
 
-constexpr std::nullopt_t kBlocked = std::nullopt;
-
 class Recounts : public testing::Test {
  protected:
   void declare(int node, Standing standing) {

@@ -9,6 +9,7 @@
 #include "sysv/files/file_keys.h"
 #include "sysv/files/memos.h"
 #include "sysv/home/object_table.h"
+#include "sysv/home/table_codec.h"
 #include "sysv/keyspaces/space_directory.h"
 #include "sysv/quota/quota_server.h"
 #include "sysv/snapshots/shard_snapshots.h"
@@ -161,8 +162,17 @@ class Table final : public Machine {
   void handle(const Origin& from, const Update& update, const StepContext& context) {
     for (Call& barred : snapshots_.release_before(from, update)) enter(std::move(barred), context);
     if (snapshots_.update(from, update, context)) return;
-    if (update.verb == Update::Verb::Withdraw && lender_.withdraw(from, update.call, context)) return;
+    if (update.is<verb::Withdraw>() && lender_.withdraw(from, update.call, context)) return;
     with_object_table(update.kind, [&](auto& object_table) { object_table.update(from, update, context); });
+  }
+
+  void handle(const Origin& from, const Resume& resume, const StepContext& context) {
+    with_object_table(resume.kind,
+                      [&](auto& object_table) { object_table.thaw(from, resume.object, context); });
+  }
+
+  void handle(const Origin& from, const Stored& stored, const StepContext& context) {
+    context.spaces.transits().end(from, stored.call);
   }
 
   void handle(const Origin& from, const EndUndo& end, const StepContext& context) {
@@ -182,6 +192,13 @@ class Table final : public Machine {
     with_object_table(ping.kind,
                       [&](auto& object_table) { is_asleep = object_table.show_asleep(from, ping, context); });
     context.tell(from, ping.call, Done{is_asleep ? 1 : 0});
+  }
+
+  void handle(const Origin& from, const AskWoken& ask, const StepContext& context) {
+    bool is_found = false;
+    with_object_table(ask.kind,
+                      [&](auto& object_table) { is_found = object_table.ask_woken(from, ask, context); });
+    if (!is_found) context.tell(from, ask.call, Done{});
   }
 
   // A reminder and the end of a restore change objects without a recall, so nothing is lent before them.

@@ -56,6 +56,28 @@ std::optional<int32_t> KeyBorrower::look_up(ShardId home, const Get& get, const 
   return permits(object, who, get.flags & kAccessBits) ? object.id : -EACCES;
 }
 
+Time KeyBorrower::list(KeySpaceId space, absl::FunctionRef<void(const LentKey&)> take) const {
+  const auto found = spaces_.find(space);
+  if (found == spaces_.end() || found->second.horizon != port_.horizon()) return Time::min();
+  for (const auto& [shard, keys] : found->second.loans) {
+    for (const auto& [name, key] : keys) take(key);
+  }
+  return std::min(found->second.ends, vouched_until_);
+}
+
+size_t KeyBorrower::count(KeySpaceId space) const {
+  const auto found = spaces_.find(space);
+  return found != spaces_.end() ? found->second.keys : 0;
+}
+
+void KeyBorrower::note_hits(KeySpaceId space, uint64_t count) {
+  hits_ += count;
+  const auto found = spaces_.find(space);
+  if (found == spaces_.end()) return;
+  found->second.hits += count;
+  found->second.debt -= std::min(found->second.debt, count);
+}
+
 void KeyBorrower::keep_in_contact(Time now) {
   if (now < seek_contact_at_) return;
   seek_contact_at_ = now + kContactInterval;
@@ -107,10 +129,12 @@ void KeyBorrower::take(ShardId shard, const KeyLoan& loan) {
   Space* space = space_of(loan.loan);
   if (space == nullptr) return;
   Keys& keys = space->loans[shard];
-  for (const LentKey& key : loan.keys) keys[{key.kind, key.header.key}] = key;
+  for (const LentKey& key : loan.keys)
+    space->keys += keys.insert_or_assign({key.kind, key.header.key}, key).second ? 1 : 0;
 }
 
 void KeyBorrower::take(ShardId shard, const RecallKeys& recall) {
+  on_doubt();
   const Bytes command = encode_command(ReturnKeys{recall.loan});
   port_.submit(shard, command);
   Space* space = space_of(recall.loan);
@@ -129,6 +153,7 @@ void KeyBorrower::take(ShardId shard, const LoanTimer& timer) {
 }
 
 void KeyBorrower::on_shard_lost(ShardId shard) {
+  on_doubt();
   for (auto& [id, space] : spaces_) space.loans.erase(shard);
 }
 

@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <functional>
 #include <map>
@@ -31,6 +32,13 @@ class KeyBorrower {
   // The get's result now, an id or -errno, if a loan shows it.
   std::optional<int32_t> look_up(ShardId home, const Get& get, const Credentials& who);
 
+  // For those that answer gets by themselves. The first gives the time until which they may, unless
+  // `on_doubt` is called before. They report their answers to the last.
+  Time list(KeySpaceId space, absl::FunctionRef<void(const LentKey&)> take) const;
+  size_t count(KeySpaceId space) const;  // no fewer than it lists
+  std::function<void()> on_doubt = [] {};
+  void note_hits(KeySpaceId space, uint64_t count);
+
   // A home has found this object for a get.
   void note_miss(KeySpaceId space, Kind kind, int32_t id);
   // This node removes the object, so a loan of it would have been a burden.
@@ -57,6 +65,7 @@ class KeyBorrower {
     Time ends = Time::min();
     MapVersion horizon = 0;
     absl::btree_map<ShardId, Keys> loans;
+    size_t keys = 0;  // that it has been lent, returned or not
     uint64_t hits = 0;
     uint64_t debt = 0;  // the hits that would make up for the recalls so far
     Duration rest{};    // before the next round, unless this one pays

@@ -8,7 +8,7 @@ namespace keyspan::sysv {
 namespace {
 
 constexpr int kBorrower = 3;
-constexpr int32_t kKey = 7;
+constexpr int32_t kLentKey = 7;
 
 class Loans : public Spaces {
  protected:
@@ -57,10 +57,10 @@ class Loans : public Spaces {
 TEST_F(Loans, EveryGetHasTheAnswerThatItsHomeGives) {
   std::vector<Get> gets;
   for (const Kind kind : {Kind::Set, Kind::Queue, Kind::Segment}) {
-    ASSERT_GE(value(ada, Get{kind, kKey, 5, IPC_CREAT | 0640}), 0);
+    ASSERT_GE(value(ada, Get{kind, kLentKey, 5, IPC_CREAT | 0640}), 0);
     for (const uint64_t size : {uint64_t{0}, uint64_t{5}, uint64_t{6}, UINT64_MAX}) {
       for (const int flags : {0, 04, 0600, 0700, IPC_CREAT | 0400, IPC_EXCL, IPC_CREAT | IPC_EXCL})
-        gets.push_back({kind, kKey, size, flags});
+        gets.push_back({kind, kLentKey, size, flags});
     }
   }
   borrow(ada);
@@ -72,7 +72,7 @@ TEST_F(Loans, EveryGetHasTheAnswerThatItsHomeGives) {
       EXPECT_EQ(is_lent(who, get), get.kind == Kind::Queue || get.size <= 5);
     }
   }
-  EXPECT_EQ(open(enter("other"), {Kind::Set, kKey}), -ENOENT);
+  EXPECT_EQ(open(enter("other"), {Kind::Set, kLentKey}), -ENOENT);
 }
 
 class LoansOfEachKind : public Loans, public testing::WithParamInterface<Kind> {};
@@ -80,31 +80,31 @@ INSTANTIATE_TEST_SUITE_P(, LoansOfEachKind, testing::Values(Kind::Set, Kind::Que
 
 TEST_P(LoansOfEachKind, ARemovalShowsNowhereUntilTheKeyIsBack) {
   const Kind kind = GetParam();
-  const int32_t id = make(ada, kind, kKey);
+  const int32_t id = make(ada, kind, kLentKey);
   borrow(ada);
   const Thread& remover = call_unheard(ada, control(kind, id, IPC_RMID));
   EXPECT_FALSE(remover.result);
   EXPECT_EQ(value(ada, control(kind, id, IPC_STAT)), 0);
-  EXPECT_EQ(make(ada, kind, kKey), -EEXIST);
+  EXPECT_EQ(make(ada, kind, kLentKey), -EEXIST);
   let_it_hear();
   EXPECT_EQ(remover.value(), 0);
-  EXPECT_EQ(open(ada, {kind, kKey}), -ENOENT);
+  EXPECT_EQ(open(ada, {kind, kLentKey}), -ENOENT);
 }
 
 TEST_F(Loans, NewPermissionsWait) {
-  const int32_t id = make(ada, Kind::Queue, kKey);
+  const int32_t id = make(ada, Kind::Queue, kLentKey);
   borrow(ada);
-  EXPECT_TRUE(is_lent(bob, {Kind::Queue, kKey, 0, 0400}));
+  EXPECT_TRUE(is_lent(bob, {Kind::Queue, kLentKey, 0, 0400}));
   EXPECT_TRUE(waits_for_the_loan(ada, resize_queue(id, 100)));
-  EXPECT_EQ(open(bob, {Kind::Queue, kKey, 0, 0400}), -EACCES);
+  EXPECT_EQ(open(bob, {Kind::Queue, kLentKey, 0, 0400}), -EACCES);
 }
 
 TEST_F(Loans, TheUnlinkOfANamedSemaphoreWaits) {
   const auto id =
-      static_cast<int32_t>(value(ada, Get{Kind::Segment, kKey, 1, IPC_CREAT | kNamedSemaphore | 0600}));
+      static_cast<int32_t>(value(ada, Get{Kind::Segment, kLentKey, 1, IPC_CREAT | kNamedSemaphore | 0600}));
   borrow(ada);
   EXPECT_TRUE(waits_for_the_loan(ada, control(Kind::Segment, id, kUnlinkSemaphore)));
-  EXPECT_EQ(open(ada, {Kind::Segment, kKey}), -ENOENT);
+  EXPECT_EQ(open(ada, {Kind::Segment, kLentKey}), -ENOENT);
 }
 
 TEST_F(Loans, TheRemovalOfASpaceWaits) {
@@ -118,41 +118,41 @@ TEST_F(Loans, TheRemovalOfASpaceWaits) {
 
 TEST_F(Loans, ALimitThatGetsObeyWaits) {
   const Credentials job = enter("job");
-  ASSERT_GE(value(job, Get{Kind::Set, kKey, 5, IPC_CREAT | 0600}), 0);
+  ASSERT_GE(value(job, Get{Kind::Set, kLentKey, 5, IPC_CREAT | 0600}), 0);
   borrow(job);
   const auto set = [](const char* limit) {
     return SpaceCall{.verb = Verb::Set, .name = "job", .overrides = {{limit, 4}}};
   };
   EXPECT_FALSE(waits_for_the_loan(ada, set("semopm")));
   EXPECT_TRUE(waits_for_the_loan(ada, set("semmsl")));
-  EXPECT_EQ(open(job, {Kind::Set, kKey, 5}), -EINVAL);
+  EXPECT_EQ(open(job, {Kind::Set, kLentKey, 5}), -EINVAL);
 }
 
 TEST_F(Loans, ALoanObeysALimitThatIsBelowTheSetsSize) {
-  ASSERT_GE(value(ada, Get{Kind::Set, kKey, 5, IPC_CREAT | 0600}), 0);
+  ASSERT_GE(value(ada, Get{Kind::Set, kLentKey, 5, IPC_CREAT | 0600}), 0);
   ASSERT_GE(ask(0, {.verb = Verb::Set, .name = "default", .overrides = {{"semmsl", 4}}}), 0);
   borrow(ada);
-  EXPECT_TRUE(is_lent(ada, {Kind::Set, kKey, 4}));
-  EXPECT_EQ(open(ada, {Kind::Set, kKey, 5}), -EINVAL);
+  EXPECT_TRUE(is_lent(ada, {Kind::Set, kLentKey, 4}));
+  EXPECT_EQ(open(ada, {Kind::Set, kLentKey, 5}), -EINVAL);
 }
 
 TEST_F(Loans, ACreationAndARefusedRemovalWaitForNobody) {
-  const int32_t id = make(ada, Kind::Set, kKey);
+  const int32_t id = make(ada, Kind::Set, kLentKey);
   borrow(ada);
-  EXPECT_FALSE(waits_for_the_loan(ada, Get{Kind::Queue, kKey, 0, IPC_CREAT | 0600}));
+  EXPECT_FALSE(waits_for_the_loan(ada, Get{Kind::Queue, kLentKey, 0, IPC_CREAT | 0600}));
   EXPECT_EQ(call_unheard(bob, control(Kind::Set, id, IPC_RMID)).value(), -EPERM);
 }
 
 TEST_F(Loans, ANewKeyIsLentOnlyOnceItIsInDemand) {
   borrow(ada);
-  int32_t id = make(ada, Kind::Set, kKey);
-  EXPECT_EQ(open(ada, {Kind::Set, kKey}), id);
+  int32_t id = make(ada, Kind::Set, kLentKey);
+  EXPECT_EQ(open(ada, {Kind::Set, kLentKey}), id);
   EXPECT_FALSE(waits_for_the_loan(ada, control(Kind::Set, id, IPC_RMID)));
 
-  id = make(ada, Kind::Set, kKey);
-  for (const bool lent : {false, false, true}) EXPECT_EQ(is_lent(ada, {Kind::Set, kKey}), lent);
+  id = make(ada, Kind::Set, kLentKey);
+  for (const bool lent : {false, false, true}) EXPECT_EQ(is_lent(ada, {Kind::Set, kLentKey}), lent);
   EXPECT_TRUE(waits_for_the_loan(ada, control(Kind::Set, id, IPC_RMID)));
-  EXPECT_EQ(open(ada, {Kind::Set, kKey}), -ENOENT);
+  EXPECT_EQ(open(ada, {Kind::Set, kLentKey}), -ENOENT);
 }
 
 TEST_F(Loans, ANodeThatRemovesWhatItOpensBorrowsNothing) {
@@ -166,7 +166,7 @@ TEST_F(Loans, ANodeThatRemovesWhatItOpensBorrowsNothing) {
 }
 
 TEST_F(Loans, AWaitingRemovalEndsWithItsThread) {
-  const int32_t id = make(ada, Kind::Set, kKey);
+  const int32_t id = make(ada, Kind::Set, kLentKey);
   borrow(ada);
   Thread& remover = call_unheard(ada, control(Kind::Set, id, IPC_RMID));
   bool is_seen_to_end = false;
@@ -174,16 +174,16 @@ TEST_F(Loans, AWaitingRemovalEndsWithItsThread) {
   c.settle();
   EXPECT_TRUE(is_seen_to_end);
   let_it_hear();
-  EXPECT_EQ(value(ada, Get{Kind::Set, kKey}), id);
+  EXPECT_EQ(value(ada, Get{Kind::Set, kLentKey}), id);
 }
 
 TEST_F(Loans, AWaitingRemovalEndsWithItsNode) {
-  const int32_t id = make(ada, Kind::Set, kKey);
+  const int32_t id = make(ada, Kind::Set, kLentKey);
   borrow(ada);
   call_unheard(ada, control(Kind::Set, id, IPC_RMID));
   c.set_standing(1, Standing::Expelled);
   let_it_hear();
-  EXPECT_EQ(call(ada, Get{Kind::Set, kKey}, 0).value(), id);
+  EXPECT_EQ(call(ada, Get{Kind::Set, kLentKey}, 0).value(), id);
 }
 
 TEST_F(Loans, ANodeThatLearnsOfAnExpulsionAsksTheHomesAgain) {
@@ -193,7 +193,7 @@ TEST_F(Loans, ANodeThatLearnsOfAnExpulsionAsksTheHomesAgain) {
 }
 
 TEST_F(Loans, ARemovalWaitsForASuspectedBorrowerButNotAnExpelledOne) {
-  const int32_t id = make(ada, Kind::Set, kKey);
+  const int32_t id = make(ada, Kind::Set, kLentKey);
   borrow(ada);
   const Thread& remover = call_unheard(ada, control(Kind::Set, id, IPC_RMID));
   for (const Standing standing : {Standing::Suspected, Standing::Expelled}) {
@@ -204,22 +204,22 @@ TEST_F(Loans, ARemovalWaitsForASuspectedBorrowerButNotAnExpelledOne) {
 }
 
 TEST_F(Loans, AFrozenNodeReturnsItsKeys) {
-  const int32_t id = make(ada, Kind::Set, kKey);
+  const int32_t id = make(ada, Kind::Set, kLentKey);
   borrow(ada);
   c.node(kBorrower).caller.set_frozen(true);
   EXPECT_EQ(value(ada, control(Kind::Set, id, IPC_RMID)), 0);
   c.node(kBorrower).caller.set_frozen(false);
-  EXPECT_EQ(open(ada, {Kind::Set, kKey}), -ENOENT);
+  EXPECT_EQ(open(ada, {Kind::Set, kLentKey}), -ENOENT);
 }
 
 TEST_F(Loans, ALostShardsKeysGoWithIt) {
-  make(ada, Kind::Set, kKey);
+  make(ada, Kind::Set, kLentKey);
   borrow(ada);
-  const ShardId home = shard_of_key(c.settings, Kind::Set, kKey);
+  const ShardId home = shard_of_key(c.settings, Kind::Set, kLentKey);
   c.lose(home);
-  EXPECT_EQ(open(ada, {Kind::Set, kKey}), -EIO);
+  EXPECT_EQ(open(ada, {Kind::Set, kLentKey}), -EIO);
   c.give_rebirth(home);
-  EXPECT_EQ(open(ada, {Kind::Set, kKey}), -ENOENT);
+  EXPECT_EQ(open(ada, {Kind::Set, kLentKey}), -ENOENT);
 }
 
 // Its objects go without a recall if it is aborted.

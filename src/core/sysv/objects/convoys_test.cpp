@@ -5,8 +5,6 @@
 namespace keyspan::sysv {
 namespace {
 
-constexpr std::nullopt_t kBlocked = std::nullopt;
-
 class Convoy : public testing::Test {
  protected:
   Thread& semop(int node, absl::InlinedVector<SemOp, 4> ops) {

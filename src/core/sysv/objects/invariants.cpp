@@ -94,7 +94,7 @@ void MessageQueue::check_invariants(const StepContext& context) const {
     offered = offered + Load::of(messages_.at(delivery.message).text);
   }
   KS_CHECK(offered.messages == offered_.messages && offered.bytes == offered_.bytes);
-  KS_CHECK(deliveries_.empty() || sleepers().at(deliveries_.front().receiver).stage == Stage::Offered);
+  KS_CHECK(deliveries_.empty() || sleepers().at(deliveries_.front().receiver).is_unclaimed());
 
   KS_CHECK(sleepers().size() == senders_.size() + receivers_.size() + served.size());
   for (const auto& [ticket, blocked] : sleepers()) {
@@ -108,6 +108,7 @@ void MessageQueue::check_invariants(const StepContext& context) const {
 void Segment::check_invariants(const StepContext& /*context*/) const {
   KS_CHECK(!abandoned());
   for (const auto& [origin, count] : mappings_) KS_CHECK(count > 0);
+  for (const auto& [twin, pid] : twins_) KS_CHECK(mappings_.contains(twin.first));
 }
 
 }  // namespace keyspan::sysv

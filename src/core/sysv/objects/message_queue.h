@@ -81,8 +81,9 @@ class MessageQueue final : public WaitingRoom {
   Header header;
 
   KS_FIELDS(static_cast<WaitingRoom&>(*this), header, capacity_, messages_.contents(), longest_text_,
-            crowded_at_, held_, offered_, reserved_, waiting_, free_, in_doubt_, deliveries_, receivers_,
-            reaches_, senders_, sender_sizes_, woken_, owed_, last_return_, sent_, received_, copies_)
+            crowded_at_, freed_at_, held_, offered_, reserved_, waiting_, free_, in_doubt_, deliveries_,
+            receivers_, reaches_, senders_, sender_sizes_, woken_, owed_, last_return_, sent_, received_,
+            copies_)
 
  private:
   struct Message {
@@ -101,6 +102,9 @@ class MessageQueue final : public WaitingRoom {
     int32_t error = 0;
 
     bool is_handed_over() const { return receiver < message; }
+    int32_t pid_of(const Call& call) const {
+      return is_handed_over() ? call.subject.tid : call.subject.pid;
+    }  // as on Linux
     KS_FIELDS(number, receiver, message, type, error)
   };
 
@@ -117,6 +121,7 @@ class MessageQueue final : public WaitingRoom {
   using Candidates = absl::btree_set<std::pair<Ticket, int64_t>>;
 
   bool in_doubt(const Call&) const override { return has_offers(); }
+  bool is_certain(Ticket ticket) const override;
   void on_claim(Ticket ticket, const StepContext& context) override;
   void on_lapse(const StepContext& context) override;
   void on_return(const StepContext& context) override;
@@ -177,6 +182,7 @@ class MessageQueue final : public WaitingRoom {
   std::map<SnapshotId, QueueCopy<Message>> copies_;
   uint64_t longest_text_ = 0;  // that anyone has tried to send
   Moment crowded_at_;          // ever since, there has been room for that
+  Moment freed_at_;            // when it last gained room
 };
 
 }  // namespace keyspan::sysv

@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "base/codec.h"
+#include "base/planted_bug.h"
 #include "sysv/named_semaphore.h"
 #include "sysv/objects/permissions.h"
 #include "sysv/rules.h"
@@ -44,17 +45,22 @@ void Segment::run(const Call& call, const StepContext& context) {
                             ((attach->flags & SHM_EXEC) != 0 ? kExecute : 0);
     if (!permits(header, subject.credentials, wanted)) return context.reply(call, -EACCES);
     if (!maker_) maker_ = subject.machine;
-    add(call.from, 1);
-    times_.open(call, context);
-    if (!attach->may_fail) times_.succeed(call.from, call.id, status_, context);
+    if ((attach->flags & kTwinAttach) != 0) {
+      add_unseen(call.from, 1);
+      twins_[{call.from, call.id}] = subject.pid;
+    } else {
+      add(call.from, 1);
+      times_.open(call, context);
+      if (!attach->may_fail) times_.succeed(call.from, call.id, status_, context);
+    }
     const bool may_write = permits(header, subject.credentials, kRead | kWrite);
     context.tell(call.from, call.id, Done{static_cast<uint32_t>(header.key), encode(may_write), info()});
   } else if (const auto* mappings = std::get_if<CountMappings>(&call.request)) {
     if (mappings->failed != 0) {
       times_.fail(call.from, mappings->failed, context);
-      add(call.from, -1);
+      twins_.erase({call.from, mappings->failed}) != 0 ? add_unseen(call.from, -1) : add(call.from, -1);
     } else {
-      count(call.from, mappings->change, subject.pid, context);
+      count(call.from, end_twins(call.from, mappings->change, subject.pid), subject.pid, context);
     }
     context.reply(call, 0);
   } else if (std::holds_alternative<CountResident>(call.request)) {
@@ -83,6 +89,9 @@ void Segment::hear(const Origin& from, const AttachNews& news, const StepContext
 
 void Segment::drop_mappings(const Origin& origin, const StepContext& context) {
   times_.expel(origin, status_, context);
+  const auto is_its = [&](const auto& twin) { return twin.first.first == origin; };
+  if (!KS_PLANTED_BUG("lasting-twin"))
+    add_unseen(origin, -static_cast<int64_t>(absl::erase_if(twins_, is_its)));
   auto found = mappings_.find(origin);
   if (found != mappings_.end()) count(origin, -found->second, status_.lpid, context);
 }
@@ -115,6 +124,26 @@ void Segment::add(const Origin& origin, int64_t change) {
   own += change;
   status_.mappings += change;
   if (own == 0) mappings_.erase(origin);
+}
+
+void Segment::add_unseen(const Origin& origin, int64_t change) {
+  const auto shown = status_.mappings;
+  add(origin, change);
+  status_.mappings = shown;
+}
+
+// Returns the part of the change that shows.
+int64_t Segment::end_twins(const Origin& origin, int64_t change, int32_t pid) {
+  for (auto twin = twins_.begin(); twin != twins_.end() && change < 0;) {
+    if (twin->second != pid) {
+      ++twin;
+      continue;
+    }
+    twin = twins_.erase(twin);
+    add_unseen(origin, -1);
+    ++change;
+  }
+  return change;
 }
 
 int Segment::lock(const Control& control, const Credentials& who) {

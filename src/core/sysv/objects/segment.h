@@ -7,6 +7,12 @@
 
 namespace keyspan::sysv {
 
+// A flag of an Attach, which only an agent can give. The process is moving to the caller's node, and has this
+// attachment on another too. Such a *twin* keeps the segment alive and makes its node a sharer, but shows
+// nowhere. The process's next detach, on either node, ends the twin and shows nowhere either. So whichever
+// copy goes first, the other is the attachment, and a move needs no commit here.
+inline constexpr int32_t kTwinAttach = 1 << 25;
+
 // The record of a shared memory segment. Its pages are elsewhere.
 class Segment {
  public:
@@ -73,11 +79,13 @@ class Segment {
 
   Header header;
 
-  KS_FIELDS(header, status_, maker_, first_value_, name_, was_listed_, mappings_, times_, changed_at_,
+  KS_FIELDS(header, status_, maker_, first_value_, name_, was_listed_, mappings_, twins_, times_, changed_at_,
             forked_at_)
 
  private:
   void add(const Origin& origin, int64_t change);
+  void add_unseen(const Origin& origin, int64_t change);
+  int64_t end_twins(const Origin& origin, int64_t change, int32_t pid);
   void count(const Origin& origin, int64_t change, int32_t pid, const StepContext& context);
   int lock(const Control& control, const Credentials& who);
 
@@ -85,8 +93,9 @@ class Segment {
   std::optional<Address> maker_;         // if its snapshot named no member, the first node to attach it
   std::optional<uint32_t> first_value_;  // these two are as in Get
   std::string name_;
-  bool was_listed_ = false;                    // see kWasListed
-  absl::btree_map<Origin, int64_t> mappings_;  // all positive
+  bool was_listed_ = false;                                    // see kWasListed
+  absl::btree_map<Origin, int64_t> mappings_;                  // all positive
+  absl::btree_map<std::pair<Origin, CallId>, int32_t> twins_;  // their pids; see kTwinAttach
   AttachTimes times_;
   Ticket changed_at_ = 0;
   Ticket forked_at_ = 0;

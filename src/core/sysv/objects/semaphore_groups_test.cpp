@@ -5,8 +5,6 @@
 namespace keyspan::sysv {
 namespace {
 
-constexpr std::nullopt_t kBlocked = std::nullopt;
-
 class LockInDoubt : public testing::Test {
  protected:
   // Semaphore 0 goes to node 1, which never answers. The others are at 0.

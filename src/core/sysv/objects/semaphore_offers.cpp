@@ -193,7 +193,10 @@ void SemaphoreSet::probe_next(Line line, const StepContext& context) {
 
 void SemaphoreSet::offer_zero(Ticket ticket, const StepContext& context) {
   Sleeper& chosen = sleeper(ticket);
-  make_offer(chosen, Firmness::Firm, context);
+  // Its return could show that a parked sleeper was served too, so the home must be able to hold that back.
+  const bool is_witness =
+      std::ranges::any_of(parked(), [&](Ticket other) { return sleepers().at(other).counted; });
+  make_offer(chosen, is_witness ? Firmness::Open : Firmness::Firm, context);
   zero_offers_.insert(ticket);
   for (const SemOp& op : ops_of(chosen.call))
     semaphores_.reserve_signature(op.number, chosen.offer.id.number);

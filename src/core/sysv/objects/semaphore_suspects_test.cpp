@@ -5,8 +5,6 @@
 namespace keyspan::sysv {
 namespace {
 
-constexpr std::nullopt_t kBlocked = std::nullopt;
-
 class Suspects : public testing::Test {
  protected:
   Thread& semop(int node, int16_t change, int16_t flags = SEM_UNDO) {

@@ -13,13 +13,20 @@ namespace keyspan::sysv {
 // A home cannot tell whether a blocked thread still lives. So it only offers to finish the call, and works on
 // from the assumption that the node will claim it. If the offer lapses instead, whatever was decided after it
 // is decided again.
+//
+// Nor can it tell whether a signal came before an offer. The node decides that; see Caller::is_served.
 class WaitingRoom {
  public:
   void update(const Origin& from, const Update& update, const StepContext& context);
+  void resume(const Origin& origin, const StepContext& context);
   void set_standing(const Origin& origin, Standing standing, const StepContext& context);
 
   // Whether the call sleeps in its place. If so it now counts as seen, as do its rivals ahead of it.
   bool show_asleep(const Origin& from, const Ping& ping, const StepContext& context);
+
+  // The second answers those that are due, and follows every step that may close an offer.
+  void ask_woken(const Origin& from, const AskWoken& ask) { askers_.push_back({from, ask}); }
+  void answer_askers(bool is_removed, const StepContext& context);
 
   // Its space is no longer still.
   void go_on(const StepContext& context);
@@ -34,23 +41,14 @@ class WaitingRoom {
   std::vector<Origin> nodes_with_parked_calls() const;
   void visit_calls(CallVisitor visit) const;
 
-  KS_FIELDS(sleepers_, tickets_, leaving_, parked_, changed_at_, last_ticket_)
+  KS_FIELDS(sleepers_, tickets_, leaving_, parked_, askers_, last_ticket_)
 
  protected:
   // A paused sleeper's node is frozen. One that is gone has been withdrawn, or its node expelled.
-  enum class Stage : uint8_t { Asleep, Paused, Offered, Claimed, Gone };
+  enum class Stage : uint8_t { Asleep, Paused, Offered, Pledged, Claimed, Gone };
 
   // See Offer. Only one that no other's lapse can cancel may be more than open.
   enum class Firmness : uint8_t { Open, Assured, Firm };
-
-  // The wall clock can jump, and a Moment holds only in its epoch.
-  struct Date {
-    WallTime wall;
-    Moment moment;
-
-    static Date of(const Step& step) { return {step.wall, step.moment}; }
-    KS_FIELDS(wall, moment)
-  };
 
   struct Sleeper {
     Call call;
@@ -67,17 +65,20 @@ class WaitingRoom {
     Epoch sleep_epoch = 0;
     std::optional<Moment> alive_at;  // its node's latest word, if it came when the sleeper was next in line
     std::optional<Moment> probed_at;
-    Date served_at;            // by then it had arrived, and all that it is offered was there
-    bool was_woken = false;    // its offer has followed a change since it arrived
+    // The earliest offer whose lapse has led to its own, or else its own. It is kNoLapse once a receive into
+    // a segment has been looked at, since a waker waits for the look, and not for pages.
+    Ticket heir_of = 0;
     bool is_owed_time = true;  // it has not slept since it arrived or was passed over
 
     void pass_over() {
       sleep = 0;
       is_owed_time = true;
     }
-    bool has_offer() const { return stage == Stage::Offered || stage == Stage::Claimed; }
+    bool is_unclaimed() const { return stage == Stage::Offered || stage == Stage::Pledged; }
+    bool has_offer() const { return is_unclaimed() || stage == Stage::Claimed; }
+    bool awaits_claim_of(const OfferId& id) const { return is_unclaimed() && offer.id == id; }
     KS_FIELDS(call, since, stage, offer, message, counted, seen, sleep, sleep_epoch, alive_at, probed_at,
-              served_at, was_woken, is_owed_time)
+              heir_of, is_owed_time)
   };
 
   ~WaitingRoom() = default;
@@ -90,7 +91,11 @@ class WaitingRoom {
     return false;
   }
 
-  // Some sleeper's offer has been claimed.
+  // Whether the sleeper's offer could go through now, whatever becomes of the others.
+  virtual bool is_certain(Ticket /*ticket*/) const { return false; }
+
+  // Some sleeper's offer has been claimed. One that was pledged keeps that stage, and must go through at
+  // once.
   virtual void on_claim(Ticket ticket, const StepContext& context) = 0;
 
   // Some sleepers have lost their offers. Ends with sleep_or_end for each that has no new one.
@@ -126,10 +131,6 @@ class WaitingRoom {
   static bool available(const Sleeper& sleeper, const StepContext& context);
   static SleeperStatus status_of(const Sleeper& sleeper, Awaited awaited, int64_t which, int32_t last_pid);
 
-  // For whatever might let a blocked call finish.
-  void note_change(const StepContext& context) { changed_at_ = Date::of(context.step); }
-  Moment changed_at() const { return changed_at_.moment; }
-
   // On Linux such a call might have slept until then, and a signal might have ended it first. So it gets an
   // offer, like a sleeper. Its node then looks at the thread after that change, and sees any earlier signal.
   static bool was_on_its_way(const Call& call, const Moment& change) {
@@ -138,7 +139,9 @@ class WaitingRoom {
 
   Ticket add_sleeper(Call call, const StepContext& context);
   Sleeper remove_sleeper(Ticket ticket);
-  void make_offer(Sleeper& sleeper, Firmness firmness, const StepContext& context, Bytes message = {});
+  // An offer that `renews` gives nothing younger than the sleeper's last one did.
+  void make_offer(Sleeper& sleeper, Firmness firmness, const StepContext& context, Bytes message = {},
+                  bool renews = false);
   static bool has_just_spoken(const Sleeper& sleeper, const StepContext& context);
   static void probe(Sleeper& sleeper, const StepContext& context);
   void finish(Ticket ticket, int64_t value, Bytes data, const StepContext& context);
@@ -149,25 +152,42 @@ class WaitingRoom {
   void sleep_or_end(Ticket ticket, const StepContext& context);
 
  private:
-  // Takes away the sleeper's offer, if it has one, and says whether it did.
-  static bool set_back(Sleeper& sleeper, Stage stage);
+  struct Asker {
+    Origin from;
+    AskWoken ask;
+    Ticket awaited = 0;  // the sleeper that held it up at the last look
+
+    KS_FIELDS(from, ask, awaited)
+  };
+
+  static constexpr Ticket kNoLapse = UINT64_MAX;
+
+  // Takes away the sleeper's offer, if it has one, and says whether it did. If so, pass_on must follow.
+  bool set_back(Sleeper& sleeper, Stage stage);
+  void pass_on(const StepContext& context);
 
   static bool is_reachable(const Sleeper& sleeper, const StepContext& context);
   std::vector<Ticket> tickets_of(const Origin& origin) const;
-  static bool was_served_alive(const Sleeper& sleeper, const Death& death, const Date& now);
+  void interrupt(Ticket ticket, int error, const StepContext& context);
+  void claim(Ticket ticket, const OfferId& offer, const StepContext& context);
+  static bool may_pledge(const Sleeper& sleeper, const StepContext& context);
+  void pledge(Ticket ticket, const OfferId& offer, const StepContext& context);
+  void keep_pledges(const Origin& origin, const StepContext& context);
+  void decline(Ticket ticket, const OfferId& offer, const StepContext& context);
+  void set_parked(Ticket ticket, bool may_be_parked, const StepContext& context);
   void withdraw(Ticket ticket, const StepContext& context);
   void time_out(Ticket ticket, const StepContext& context);
   void take_firm_offers(const Origin& origin, const StepContext& context);
   void pause(const Origin& origin);
-  void resume(const Origin& origin, const StepContext& context);
   bool is_blocked_in_semop(const Sleeper& sleeper, const StepContext& context) const;
 
   std::map<Ticket, Sleeper> sleepers_;
   absl::btree_map<std::pair<Origin, CallId>, Ticket> tickets_;
   absl::btree_set<Ticket> leaving_;  // interrupted
   absl::btree_set<Ticket> parked_;   // whose calls may be
-  Date changed_at_;
+  std::vector<Asker> askers_;
   Ticket last_ticket_ = 0;
+  Ticket lapsed_ = kNoLapse;  // the least heir_of among the offers that are lapsing; only within a step
 };
 
 }  // namespace keyspan::sysv

@@ -147,18 +147,13 @@ std::vector<Call>::iterator ShardSnapshots::find_held(const Origin& from, CallId
 }
 
 bool ShardSnapshots::update(const Origin& from, const Update& update, const StepContext& context) {
-  if (update.verb == Update::Verb::Stored) {
-    context.spaces.transits().end(from, update.call);
-    return true;
-  }
   const auto call = find_held(from, update.call);
   if (call == held_.end()) return false;
-  call->note_parking(update.verb);
-  if (update.verb == Update::Verb::Interrupt) {
-    call->interrupted = update.error;
-  } else if (update.verb == Update::Verb::Withdraw && may_create(call->request)) {
+  if (!update.is<verb::Withdraw>()) {
+    call->note(update);
+  } else if (may_create(call->request)) {
     abandon_creation(*call);
-  } else if (update.verb == Update::Verb::Withdraw) {
+  } else {
     context.reply(*call, -kNeverSlept);
     held_.erase(call);
   }

@@ -5,8 +5,6 @@
 namespace keyspan::sysv {
 namespace {
 
-constexpr std::nullopt_t kBlocked = std::nullopt;
-
 class Handover : public testing::Test {
  protected:
   Thread& receive(int node, int64_t type = 0, int flags = 0) {
@@ -32,7 +30,7 @@ TEST_F(Handover, ClaimOfAnEarlierHeadsPreviewTakesNothing) {
   c.node(1).silent = true;
   send("a");
   const ShardId shard = shard_of_id(c.settings, queue);
-  Notice preview = *decode_notice(c.node(1).notices.at(shard).front());
+  Notice preview = *decode_notice(c.node(1).notices.at(shard).back());
   --std::get<Offer>(preview.body).id.map_version;
   const auto committed = std::exchange(c.node(1).notices, {});
   c.node(1).silent = false;
@@ -44,14 +42,42 @@ TEST_F(Handover, ClaimOfAnEarlierHeadsPreviewTakesNothing) {
   EXPECT_EQ(sleeper.value(), 1);
 }
 
+TEST_F(Handover, ASenderWaitsForTheNextReceiversLookButNotForItsPages) {
+  receive(1).handler_due = true;
+  Thread& second = c.call(2, Receive{queue, 0, 100, 0, true});
+  second.has_pages = false;
+  const Thread& sender = send("first");
+  c.pass(1s);
+  c.settle();
+  EXPECT_EQ(sender.value(), 0);
+  EXPECT_EQ(second.value(), kBlocked);
+  second.handler_due = second.has_pages = true;
+  c.node(2).caller.retry_offers(second.call);
+  c.settle();
+  EXPECT_EQ(second.value(), 5);
+}
+
+TEST_F(Handover, NorForThePagesOfAReceiverAheadOfThatOne) {
+  c.call(2, Receive{queue, 0, 100, 0, true}).has_pages = false;
+  receive(1).handler_due = true;
+  const Thread& third = c.call(3, Receive{queue, 0, 100, 0, true});
+  EXPECT_EQ(send("first").value(), 0);
+  EXPECT_EQ(send("second").value(), 0);
+  EXPECT_EQ(third.value(), kBlocked);
+}
+
 TEST_F(Handover, DeadReceiverSwallowsNothingAndOrderHolds) {
   receive(1);
   Thread& second = receive(2);
   c.node(1).silent = true;
-  EXPECT_EQ(send("first").value(), 0);
+  const Thread& sender = send("first");
   EXPECT_EQ(send("second").value(), 0);
+  c.pass(1s);
+  c.settle();
+  EXPECT_EQ(sender.value(), kBlocked);
   EXPECT_EQ(second.value(), kBlocked);
   declare(Standing::Suspected);
+  EXPECT_EQ(sender.value(), 0);
   EXPECT_EQ(second.text(), "first");
   EXPECT_EQ(receive(3).text(), "second");
 }
@@ -204,9 +230,11 @@ TEST_F(Handover, PostsAreReplayedOneByOneAfterALapse) {
   Thread& big = semop(2, -2);
   Thread& small = semop(3, -1);
   c.node(1).silent = true;
-  EXPECT_EQ(semop(0, +1).value(), 0);
-  EXPECT_EQ(semop(0, +1).value(), 0);
+  const Thread &first = semop(0, +1), &second = semop(0, +1);
+  c.pass(1s);
   declare(Standing::Suspected);
+  EXPECT_EQ(first.value(), 0);
+  EXPECT_EQ(second.value(), 0);
   EXPECT_EQ(small.value(), 0);
   EXPECT_EQ(big.value(), kBlocked);
   EXPECT_EQ(semctl(GETVAL).value(), 1);
@@ -287,19 +315,6 @@ TEST_F(Handover, ReleaseWaitsForTheSaveButADeathDoesNot) {
   c.settle();
   EXPECT_EQ(post.value(), 0);
   EXPECT_EQ(look.value(), 1);
-}
-
-TEST_F(Handover, AReleaseAlongsideItsSaveTakesEffectAndThenWaitsToReturn) {
-  c.node(1).saving = Saving::Alongside;
-  Thread& post = semop(1, +1);
-  Thread& dying = c.call(1, Send{queue, 1, Bytes("a"), 0});
-  EXPECT_EQ(semctl(GETVAL).value(), 1);
-  c.exit(dying);
-  c.settle();
-  EXPECT_TRUE(c.node(1).caller.settled());
-  EXPECT_EQ(post.value(), kBlocked);
-  for (const auto& done : c.node(1).saves) done();
-  EXPECT_EQ(post.value(), 0);
 }
 
 TEST_F(Handover, InspectionNamesWaiterAndHolder) {

@@ -159,9 +159,14 @@ TEST_F(LateAnswers, ButNotForThoseThatWaitForSomethingElse) {
   semop(1, -1);
   c.call(1, Receive{queue, 1, 9, 0});
   ASSERT_TRUE(shows_asleep(semop(2, -1, 0, 1)) && shows_asleep(c.call(2, Receive{queue, 2, 9, 0})));
-  cut();
-  EXPECT_TRUE(semop(0, +1).result);
-  EXPECT_TRUE(send("text").result);
+  const auto returns_unclaimed = [&](Request give) {
+    Thread& waker = c.spawn(0);
+    c.begin(waker, std::move(give));
+    while (c.deliver()) c.node(1).commands.clear();
+    return waker.result.has_value();
+  };
+  EXPECT_TRUE(returns_unclaimed(Operate{set, {{0, +1, 0}}}));
+  EXPECT_TRUE(returns_unclaimed(Send{queue, 1, Bytes("text"), 0}));
 }
 
 TEST_F(LateAnswers, FewLargeTextsAreOfferedBehindOneAnother) {

@@ -21,6 +21,9 @@
 
 namespace keyspan::sysv {
 
+// The result of a call that still sleeps.
+inline constexpr std::nullopt_t kBlocked = std::nullopt;
+
 // One thread of a process, which makes one call at a time.
 struct Thread final : Waiter {
   void on_result(CallId, Result ended) override {
@@ -30,6 +33,8 @@ struct Thread final : Waiter {
   }
   bool can_claim(CallId) override { return running && !handler_due; }
   bool is_running(CallId) override { return running; }
+  bool has_halted(CallId) override { return halted; }
+  bool can_store(CallId, size_t, bool) override { return has_pages; }
 
   std::optional<int64_t> value() const { return result ? std::optional(result->value) : std::nullopt; }
   std::string text() const { return std::string(result->data).substr(sizeof(int64_t)); }
@@ -39,6 +44,8 @@ struct Thread final : Waiter {
   CallId call = 0;
   bool running = true;
   bool handler_due = false;
+  bool halted = false;  // but still held
+  bool has_pages = true;
   std::optional<Result> result;
   std::function<void()> observer;
 };
@@ -49,6 +56,7 @@ class TestCluster {
     Node(const Settings& settings, Origin self) : origin(self), caller(settings, self, clock, *this, *this) {}
 
     void submit(ShardId shard, Bytes command) override { commands[shard].push_back(std::move(command)); }
+    bool is_headed_here(ShardId) const override { return is_head; }
     MapVersion horizon() const override { return last_expulsion; }
     Saving begin_call(const SyncCall& call, std::function<void()> saved) override {
       if (!call.releases || saving == Saving::None) return Saving::None;
@@ -64,12 +72,14 @@ class TestCluster {
     Caller caller;
     bool silent = false;  // nothing reaches it or leaves it
     bool expelled = false;
+    bool is_head = false;
     MapVersion last_expulsion = 0;  // of another node, that this one knows of
     Saving saving = Saving::None;
     std::vector<std::function<void()>> saves;
     std::vector<std::pair<SegmentInfo, std::function<void()>>> frees;
     std::map<ShardId, std::deque<Bytes>> commands;
     std::map<ShardId, std::deque<Bytes>> notices;
+    std::deque<Woken> woken;  // on their way out
   };
 
   static Settings few_shards(uint16_t count = 4) {
@@ -86,6 +96,8 @@ class TestCluster {
       births_.push_back({shard, settings, 1, 0});
       tables_.push_back(make_table(births_.back()));
     }
+    for (Node& node : nodes_)
+      node.caller.set_messenger([&node](const Woken& woken) { node.woken.push_back(woken); });
   }
 
   Node& node(int index) { return nodes_.at(index); }
@@ -162,6 +174,7 @@ class TestCluster {
     for (Node& node : nodes_) {
       node.caller.tick();
       if (node.silent) continue;
+      if (deliver_woken(node)) return true;
       for (const auto& [shard, queue] : node.commands) ready.emplace_back(&node, true, shard);
       for (const auto& [shard, queue] : node.notices) ready.emplace_back(&node, false, shard);
     }
@@ -204,6 +217,19 @@ class TestCluster {
     std::vector<std::pair<Origin, Bytes>> sent;
     std::map<Uid, int64_t> charged;
   };
+
+  bool deliver_woken(Node& from) {
+    const auto waker_of = [&](const Woken& woken) -> Node& {
+      return nodes_.at(woken.waker.from.incarnation - 1);
+    };
+    const auto next =
+        std::ranges::find_if(from.woken, [&](const Woken& each) { return !waker_of(each).silent; });
+    if (next == from.woken.end()) return false;
+    const Woken woken = *next;
+    from.woken.erase(next);
+    waker_of(woken).caller.on_woken(woken);
+    return true;
+  }
 
   void step(ShardId shard, const std::function<void(Machine&, Step&)>& take) {
     Machine* table = tables_.at(shard).get();

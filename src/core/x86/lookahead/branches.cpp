@@ -89,7 +89,9 @@ bool Runner::join(State& x, State& y, const Place& site, std::vector<Touch> writ
       if (a.is_like(b) && common.start < common.end) writes_.add(common, 8), both = true;
     }
   }
-  losses_ += !both && written[0].size() + written[1].size() > 0;
+  const bool loses = !both && written[0].size() + written[1].size() > 0;
+  losses_ += loses;
+  if (loses && miss_.rip == 0) miss_ = {Stop::DataBranch, site.op->rip};
   merge(x, y);
   return true;
 }

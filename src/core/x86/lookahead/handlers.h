@@ -1,24 +1,14 @@
 #pragma once
 
-// What signals' handlers can do to the code that they interrupt.
+// A proof ignores the handlers that wait at a shut latch. This judges the others, which keep firing.
 
 #include "x86/lookahead/view.h"
 
 namespace keyspan::x86::ahead {
 
-// Unless they leave or are obscure, each handler goes back to that code without waiting for those whom it has
-// told, or ends the process before anybody can know that it ran.
-struct HandlerEffects {
-  // By longjmp, an exception, new saved registers, a call that can wait or a loop. Or by a crash or an end
-  // after telling.
-  bool leave = false;
-  bool tell = false;             // anybody that they run, by a call or by a store outside their stack
-  bool are_obscure = false;      // some of their code could not be followed
-  bool change_anything = false;  // and not only the globals that are listed
-};
-
-// Adds the globals that they store to.
-HandlerEffects survey_handlers(View& view, const std::vector<uint64_t>& handlers, uint64_t fs_base,
-                               std::vector<Span>& stored);
+// Whether it soon returns, or crashes before anybody can know that it ran. Adds the globals that it stores to
+// to `stored`, and sets `changes_anything` if it stores through a pointer.
+bool is_harmless_handler(View& view, uint64_t handler, uint64_t fs_base, std::vector<Span>& stored,
+                         bool& changes_anything);
 
 }  // namespace keyspan::x86::ahead

@@ -70,7 +70,7 @@ Runner::Flow Runner::jump(State& state, Op& op, const Value& indirect) {
     if (const Value target = load(state, op, address_of(state, op), 8, true); target.constant()) {
       name_import(view_, op, target.now);
       if (op.import >= Import::Harmless) return stop(Stop::SystemCall);
-      if (op.import > Import::Returns) return run_import(state, op);
+      if (op.import != Import::None) return run_import(state, op);
     }
   }
   if (!indirect.constant()) return stop(Stop::UnknownTarget);
@@ -97,6 +97,28 @@ void Runner::run_division(State& state, Op& op) {
   state.general[kRax] = fit(result.first, size);
   state.general[kRdx] = fit(result.second, size);
   state.flags.from = Flags::Nothing;
+}
+
+// libc takes a lock in such functions as random(). A word that only this thread changes, and whose value is
+// known, makes that plain arithmetic. The analysis of a summary's loops knows no such instruction.
+Runner::Flow Runner::run_atomic(State& state, Op& op) {
+  const Value address = address_of(state, op);
+  if (summary_ != nullptr || op.to.type != Arg::Memory || !address.constant() ||
+      view_.region(address.now).kind != Kind::Steady)
+    return stop(Stop::Atomic);
+  const Value old = get(state, op, op.to);
+  if (!old.constant()) return stop(Stop::Atomic);
+  if (op.plain >= Do::Add && op.plain <= Do::Exchange) {
+    Op plain = op;
+    plain.what = op.plain;
+    return execute(state, plain);
+  }
+  const Value expected = fit(state.general[kRax], op.to.size);
+  if (!op.compares || op.to.size < 4 || !expected.constant()) return stop(Stop::Atomic);
+  state.flags = {Flags::Difference, true, op.to.size, expected, old};
+  set(state, op, op.to, expected == old ? get(state, op, op.right) : old);
+  if (expected != old) state.general[kRax] = old;
+  return Flow::Next;
 }
 
 Runner::Flow Runner::step(State& state) {
@@ -146,7 +168,7 @@ Runner::Flow Runner::execute(State& state, Op& op) {
     case Do::SystemCall:
       return stop(Stop::SystemCall);
     case Do::Atomic:
-      return stop(Stop::Atomic);
+      return run_atomic(state, op);
     case Do::Move:
       result(op.right.size < size ? fit(right(), op.right.size) : right());
       break;

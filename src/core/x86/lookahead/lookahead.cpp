@@ -31,7 +31,7 @@ struct KeptProof {
 // The inputs that differ now. Empty if some of them cannot be ignored.
 std::optional<Ignored> changes_since(const KeptProof& kept, View& view, const ThreadStart& start) {
   if (start.fs_base != kept.start.fs_base || start.rseq != kept.start.rseq ||
-      start.handlers != kept.start.handlers || start.crash_handlers != kept.start.crash_handlers ||
+      start.handlers != kept.start.handlers || start.has_crash_handler != kept.start.has_crash_handler ||
       start.general[kRsp] != kept.start.general[kRsp] || (start.flags & kDirectionFlag) != 0 ||
       std::ranges::any_of(kept.evidence.regions,
                           [&](const Region& old) { return view.region(old.start) != old; }))
@@ -178,7 +178,7 @@ bool stores_soon(std::string_view code, const ThreadStart& start, uint64_t addre
   CodeCache decoded;
   View view(process, decoded);
   return std::ranges::any_of(
-      Runner(view, {kStepsToAnUpdate, kStepsToAnUpdate, false}, 0).prove(start, {}).writes,
+      Runner(view, {kStepsToAnUpdate, kStepsToAnUpdate, false}, 0).prove(start, {}, address).writes,
       [&](Span span) { return span.start <= address && address < span.end; });
 }
 

@@ -311,6 +311,47 @@ TEST_F(Foresee, IsNotFooledByALoopThatEndsEarly) {
   }
 }
 
+// Each lap takes a lock in the stack and gives it back. A lock that is held ends the loop.
+TEST_F(Foresee, SeesPastAPrivateLock) {
+  const std::string_view code = ASSEMBLE(
+      "mov [rsp-8], rdx; mov ecx, 1; 1: mov [rdi], rsi; add rdi, 4096;"
+      "xor eax, eax; lock cmpxchg [rsp-8], ecx; jne 2f;"
+      "xor eax, eax; xchg [rsp-8], eax; cmp eax, 1; jne 2f; dec rsi; jne 1b; 2:");
+  EXPECT_EQ(surprises(code, 0, 20, 0), 1U);
+  EXPECT_EQ(stop_count, 20U);
+  EXPECT_EQ(surprises(code, 0, 20, 1), 1U);
+  EXPECT_EQ(stop_count, 1U);
+}
+
+TEST_F(Foresee, IsNotFooledByRandomAtomics) {
+  const std::array parts = {ASSEMBLE("lock cmpxchg [rsp-8], edx"),
+                            ASSEMBLE("lock cmpxchg [rsp-8], rdx"),
+                            ASSEMBLE("lock cmpxchg [rsp-8], dl"),
+                            ASSEMBLE("xchg [rsp-8], eax"),
+                            ASSEMBLE("xchg [rsp-8], rdx"),
+                            ASSEMBLE("lock add [rsp-8], edx"),
+                            ASSEMBLE("lock dec dword ptr [rsp-8]"),
+                            ASSEMBLE("lock xadd [rsp-8], eax"),
+                            ASSEMBLE("lock and qword ptr [rsp-8], 5"),
+                            ASSEMBLE("mov eax, [rsp-8]"),
+                            ASSEMBLE("inc edx"),
+                            ASSEMBLE("bts rax, 40"),
+                            ASSEMBLE("cmp rax, rdx")};
+  size_t seen_whole = 0;
+  for (int trial = 0; trial < 2000 && !HasFailure(); ++trial) {
+    std::string lap(ASSEMBLE("mov [rdi], rsi; lea rdi, [rdi+2048]"));
+    for (size_t count = 1 + below(4); count > 0; --count) lap += parts[below(parts.size())];
+    lap += {static_cast<char>(0x70 + below(16)), 5};
+    lap += ASSEMBLE("dec rsi");
+    lap += {'\x75', static_cast<char>(-lap.size() - 2)};
+    const std::string code = std::string(ASSEMBLE("mov eax, 7; mov [rsp-8], rax")) + lap;
+    SCOPED_TRACE(testing::PrintToString(code));
+    const size_t count = surprises(code, 0, 32, static_cast<int64_t>(below(32) - 16));
+    seen_whole += stop_count > 2 && count == 1 ? 1 : 0;
+  }
+  EXPECT_GT(seen_whole, 200U);
+}
+
 // Loops of random arithmetic, with a store, a random second exit and a count that ends them in any case.
 TEST_F(Foresee, IsNotFooledByRandomLoops) {
   const std::array parts = {

@@ -11,25 +11,16 @@ Import import_named(std::string_view library, std::string_view name) {
   const auto among = [](std::string_view word, std::string_view list) {
     return list.find(" " + std::string(word) + " ") != std::string_view::npos;
   };
-  // These can wait for ever, as for a child, a pipe's reader or a file server.
   if (among(name,
             " semop semtimedop semctl semget msgsnd msgrcv msgctl msgget shmat shmdt shmctl shmget "
-            "write printf fprintf __printf_chk __fprintf_chk puts fputs fwrite fflush perror unlink close "))
+            "write printf fprintf __printf_chk __fprintf_chk puts fputs fwrite fflush perror unlink close "
+            "_exit _Exit abort longjmp _longjmp siglongjmp __longjmp_chk setcontext swapcontext pthread_exit "
+            "thrd_exit __cxa_throw exit _gfortran_stop_string _gfortran_stop_numeric kill raise syscall "
+            "sigaction __sigaction sigvec "))
     return Import::Leaves;
-  if (among(name, " _exit _Exit abort ")) return Import::Ends;
   if (name == "__stack_chk_fail") return Import::Unreached;
-  if (among(name,
-            " longjmp _longjmp siglongjmp __longjmp_chk setcontext swapcontext pthread_exit thrd_exit "
-            "__cxa_throw exit _gfortran_stop_string _gfortran_stop_numeric kill raise "
-            "syscall "))
-    return Import::Leaves;
   if (among(name, " alarm getpid ")) return Import::Harmless;
-  if (among(name,
-            " __errno_location time gettimeofday clock_gettime getrusage setitimer ualarm sem_post "
-            "strlen sprintf snprintf __sprintf_chk __snprintf_chk "))
-    return Import::Returns;
   if (among(name, " signal __sysv_signal sysv_signal bsd_signal ssignal sigset ")) return Import::SetsHandler;
-  if (among(name, " sigaction __sigaction sigvec ")) return Import::SetsAction;
   if (library == "libgcc_s.so.1" && among(name, " __mulsc3 __muldc3 __divsc3 __divdc3 __powisf2 __powidf2 "))
     return Import::Pure;
   if (library == "libc.so.6")

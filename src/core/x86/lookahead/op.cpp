@@ -33,7 +33,7 @@ Op decode_op(std::string_view bytes, uint64_t rip) {
   if (!ZYAN_SUCCESS(ZydisDecoderDecodeFull(&decoder, bytes.data(), bytes.size(), &head, operands))) return op;
   op.length = head.length;
   const auto is = [&](Do what) {
-    op.what = what;
+    (op.what == Do::Atomic ? op.plain : op.what) = what;
     return op;
   };
   const ZydisInstructionCategory category = head.meta.category;
@@ -45,8 +45,9 @@ Op decode_op(std::string_view bytes, uint64_t rip) {
   if (category == ZYDIS_CATEGORY_SYSTEM || (head.attributes & ZYDIS_ATTRIB_IS_PRIVILEGED) != 0 ||
       head.meta.branch_type == ZYDIS_BRANCH_TYPE_FAR)
     return op;
-  if ((head.attributes & ZYDIS_ATTRIB_HAS_LOCK) != 0 || head.mnemonic == ZYDIS_MNEMONIC_PAUSE)
-    return is(Do::Atomic);
+  if (head.mnemonic == ZYDIS_MNEMONIC_PAUSE) return is(Do::Atomic);
+  if ((head.attributes & ZYDIS_ATTRIB_HAS_LOCK) != 0) op.what = Do::Atomic;
+  op.compares = head.mnemonic == ZYDIS_MNEMONIC_CMPXCHG;
 
   const bool masked =
       (head.encoding == ZYDIS_INSTRUCTION_ENCODING_EVEX && head.raw.evex.aaa != 0) ||
@@ -144,7 +145,7 @@ Op decode_op(std::string_view bytes, uint64_t rip) {
     M(OR): return is(Do::Or);
     M(XOR): return is(same ? Do::Zero : Do::Xor);
     M(TEST): if (same) op.right = {Arg::Immediate, 0, 8}; return is(same ? Do::Cmp : Do::Test);
-    M(XCHG): return is(op.stores ? Do::Atomic : Do::Exchange);
+    M(XCHG): if (op.stores) op.what = Do::Atomic; return is(Do::Exchange);
     M(IMUL): if (count == 1 && op.to.size < 4) break; return is(count == 1 ? Do::MulWideSigned : Do::Mul);
     M(MUL): if (op.to.size < 4) break; return is(Do::MulWide);
     M(DIV): if (op.to.size < 4) break; return is(Do::Div);

@@ -25,18 +25,15 @@ enum class Do : uint8_t {
 // What a function of glibc is known to do.
 enum class Import : uint8_t {
   None,
-  Returns,  // and waits for nobody
   Pure,
   SinCos,
   SinCosFloat,
   Copy,
   Fill,
-  Harmless,
-  SetsHandler,  // to its second argument
-  SetsAction,
-  Ends,       // the process, and tells nobody first
+  Harmless,  // this and the rest end a proof
+  SetsHandler,
   Unreached,  // in a sound program
-  Leaves      // may never return, and others may learn of that
+  Leaves      // makes any other system call, or never returns
 };
 
 struct Arg {
@@ -53,7 +50,9 @@ struct FlowGraph;
 
 struct Op {
   Do what = Do::Refuse;
-  Arg to, left, right;  // `left` is `to` in an instruction with two operands
+  Do plain = Do::Refuse;  // what an Atomic one does
+  bool compares = false;  // it is cmpxchg
+  Arg to, left, right;    // `left` is `to` in an instruction with two operands
   uint8_t condition = 0;
   uint8_t length = 0;
   uint8_t base = kNoRegister, index = kNoRegister, scale = 0;

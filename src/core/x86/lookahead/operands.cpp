@@ -122,6 +122,7 @@ void Runner::store(State& state, const Value& address, uint64_t size, const Valu
                     address.step};
   if (address.width != 0) {
     ++losses_;
+    if (miss_.rip == 0 && rip_ == first_rip_) miss_ = {Stop::WildStore, rip_};
     if (address.moving() && touch.start == 0) return void(stop(Stop::WildStore));
   } else {
     const Region where = view_.region(address.now);

@@ -12,6 +12,8 @@ constexpr uint64_t kLargestBudget = 200'000;  // that is still raised
 constexpr uint64_t kBudgetOfARead = 8000;     // in which to come to a write
 constexpr uint64_t kStepsToBegin = 300;
 constexpr uint64_t kStepsToHandOver = 1700;  // two wake-ups, and a list of the mappings
+constexpr Duration kStep = 45ns;
+constexpr uint64_t kSlowProofs = 3;  // a place's first ones decode its code, and survey its functions
 constexpr unsigned kMostFailures = 13;
 constexpr unsigned kFailuresOfAReader = 6;    // for one proof that finds no write at all
 constexpr unsigned kFailuresOfALonePage = 3;  // at a place whose proofs have never paid
@@ -19,7 +21,8 @@ constexpr size_t kMostReaders = 8;
 constexpr size_t kMostSites = 4096;
 constexpr unsigned kMostPlacesAtOneRip = 8;
 
-constexpr uint64_t kWasteToTrim = 3;  // times the useful steps
+constexpr uint64_t kWasteToTrim = 3;   // times the useful steps
+constexpr uint64_t kLongWaste = 2000;  // is trimmed if it is over half of them
 
 // What exploring may waste for each miss. It halves each time, this often.
 constexpr uint64_t kFirstWaste = 2000;
@@ -65,7 +68,12 @@ std::optional<Pace::Plan> Pace::on_miss(uint64_t rip, uint64_t stack, uint64_t a
   return plan;
 }
 
-void Pace::on_proof(const Proof& proof, uint64_t saved) {
+bool Pace::is_paying(uint64_t rip, uint64_t stack) const {
+  const auto found = sites_.find(Place(rip, stack));
+  return found != sites_.end() && found->second.proofs > 0 && found->second.failures == 0;
+}
+
+void Pace::on_proof(const Proof& proof, uint64_t saved, Duration took) {
   Site& site = sites_[planned_];
   site.usual_cost = proof.steps;
   if (explores_) {
@@ -76,13 +84,16 @@ void Pace::on_proof(const Proof& proof, uint64_t saved) {
     if (site.until_trying == 0)
       site.until_trying = (1 + proof.rejected / std::max(proof.useful, kFirstWaste))
                           << std::min(site.tries++, kMostTries);
-    if (proof.wasted > kWasteToTrim * site.useful) {
+    if (proof.wasted > std::min(kWasteToTrim * site.useful, std::max(kLongWaste, site.useful / 2))) {
       site.usual_cost -= proof.wasted;
       site.until_exploring = (proof.wasted << std::min(site.explorations - 1, kMostHalvings)) / kFirstWaste;
     }
   }
-  const uint64_t cost =
-      site.usual_cost + kStepsToBegin + (site.usual_cost < kBriefSteps ? 0 : kStepsToHandOver);
+  uint64_t cost = site.usual_cost + kStepsToBegin + (site.usual_cost < kBriefSteps ? 0 : kStepsToHandOver);
+  // Steps leave out much, such as a proof that was refused on the loop and then made again.
+  const uint64_t timed = took / kStep, counted = proof.steps + proof.rejected;
+  if (++site.proofs > kSlowProofs && timed > counted)
+    cost = std::max(cost, site.usual_cost + timed - counted);
   if (proof.stop == Stop::Budget && saved > 0 && site.budget < kLargestBudget) {
     site.budget *= 4;
     site.until_exploring = 0;

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/time.h"
 #include "x86/lookahead/process.h"
 
 namespace keyspan::x86::ahead {
@@ -28,8 +29,11 @@ class Pace {
   // Empty if this miss is to have no proof.
   std::optional<Plan> on_miss(uint64_t rip, uint64_t stack, uint64_t address, bool writes);
 
-  // The proof for the last miss that had a plan spared the thread `saved` more.
-  void on_proof(const Proof& proof, uint64_t saved);
+  // Whether a miss from here would get a proof, and the last one paid.
+  bool is_paying(uint64_t rip, uint64_t stack) const;
+
+  // The proof for the last miss that had a plan spared the thread `saved` more, and used this processor time.
+  void on_proof(const Proof& proof, uint64_t saved, Duration took = {});
 
  private:
   // The stack pointer tells most callers of one function, such as memcpy, apart.
@@ -39,6 +43,7 @@ class Pace {
     uint64_t budget = 0;
     uint64_t rest = 0;  // misses to let pass
     unsigned failures = 0;
+    uint64_t proofs = 0;
     bool has_paid = false;  // its own proof, or that of a write that came next
 
     uint64_t until_exploring = 0;  // misses

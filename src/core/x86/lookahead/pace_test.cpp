@@ -12,12 +12,13 @@ struct ProofPace : testing::Test {
   bool miss(uint64_t rip, uint64_t spared = 0) {
     address += 100 * kPageSize;
     if (!pace.on_miss(rip, 0x7000, address, rip == kStore)) return false;
-    pace.on_proof({.writes = {{address, address + (1 + spared) * kPageSize}}, .steps = 1000}, spared);
+    pace.on_proof({.writes = {{address, address + (1 + spared) * kPageSize}}, .steps = 1000}, spared, took);
     return true;
   }
 
   Pace pace;
   uint64_t address = 0;
+  Duration took{};
 };
 
 TEST_F(ProofPace, AReaderGetsNoProofBesideLoneWrites) {
@@ -44,6 +45,20 @@ TEST_F(ProofPace, AWriterOfLonePagesSoonRests) {
 
 TEST_F(ProofPace, AFewLonePagesCostARunNoProof) {
   for (int turn = 0; turn < 100; ++turn) EXPECT_TRUE(miss(kStore, turn % 4 == 0 ? 50 : 0));
+}
+
+TEST_F(ProofPace, ProofsThatTakeLongerThanTheMissesThatTheySpareBecomeRare) {
+  took = 3ms;
+  int proofs = 0;
+  for (int turn = 0; turn < 1000; ++turn) proofs += miss(kStore, 2) ? 1 : 0;
+  EXPECT_LE(proofs, 12);
+}
+
+TEST_F(ProofPace, TheFirstProofsOfAPlaceMayBeSlow) {
+  for (int turn = 0; turn < 100; ++turn) {
+    took = turn < 3 ? 20ms : 100us;
+    EXPECT_TRUE(miss(kStore, 10));
+  }
 }
 
 }  // namespace

@@ -59,11 +59,11 @@ struct ThreadStart {
   uint64_t fs_base = 0;
   uint32_t known_vectors = 0;
   std::array<std::array<uint64_t, 2>, kVectors> vectors{};  // compilers spill integers to them
-  std::vector<uint64_t> handlers;                           // of signals, but for the next
-  std::vector<uint64_t> crash_handlers;  // of those after which the code may not go on, even if they return
+  Span rseq;                                                // the kernel writes it
+  std::vector<uint64_t> handlers;  // of signals, that can start with no wait at a latch
+  bool has_crash_handler = false;  // among those
 
   void add_handler(int signal, uint64_t handler);
-  Span rseq;  // the kernel writes it
 };
 
 // Inputs that a proof takes as unknown, so that it holds whatever they are.
@@ -124,6 +124,12 @@ struct Proof {
   uint64_t wasted = 0;  // and after that
   Haste haste = Haste::None;
   uint64_t rejected = 0;  // the steps of the proof with the other haste
+
+  // For a profile: the first stores that it went past without proving them, if `rip` is not 0.
+  struct Miss {
+    Stop why = Stop::DataBranch;  // or WildStore
+    uint64_t rip = 0;
+  } miss;
 };
 
 }  // namespace keyspan::x86::ahead

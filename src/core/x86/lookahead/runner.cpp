@@ -13,27 +13,29 @@ constexpr uint64_t kIdleSteps = 6000;
 constexpr uint64_t kGrowthOfANest = 5;
 
 constexpr uint64_t kStepsToSpare = 150;
+constexpr uint64_t kLongSpare = 500;
 
 constexpr size_t kMostHints = 1024;
 constexpr uint64_t kRedZone = 128;
 
 }  // namespace
 
-Proof Runner::prove(const ThreadStart& start, const Ignored& ignored) {
+Proof Runner::prove(const ThreadStart& start, const Ignored& ignored, std::optional<uint64_t> sought) {
   if ((start.flags & kDirectionFlag) != 0) return {};
   fs_base_ = start.fs_base;
+  first_rip_ = start.rip;
   if (effort_.tries_hastes || hints_.trials.size() + hints_.summaries.size() > kMostHints) hints_ = {};
   changing_ = {start.rseq};
   if (effort_.useful) go_well_past(*effort_.useful);
   stack_ = view_.region(start.general[kRsp]);
-  // Nothing can give the rights back before a thread that has left its loop tells somebody. So there is no
-  // proof beside a handler that might do both. One that ends the process without a word is safe, since an end
-  // shows only once the rights are back.
-  const HandlerEffects handlers = survey_handlers(view_, start.handlers, fs_base_, changing_);
-  const HandlerEffects crashes = survey_handlers(view_, start.crash_handlers, fs_base_, changing_);
-  if (handlers.leave || handlers.are_obscure || crashes.leave || crashes.are_obscure || crashes.tell)
+  // Nothing gives the rights back before one of these runs. And a fault that is handled can repeat for ever.
+  bool changes_anything = false;
+  const auto is_harmless = [&](uint64_t handler) {
+    return is_harmless_handler(view_, handler, fs_base_, changing_, changes_anything);
+  };
+  if (start.has_crash_handler || !std::ranges::all_of(start.handlers, is_harmless))
     return {.stop = Stop::Handler, .steps = view_.cost()};
-  if (handlers.change_anything) view_.distrust_variables();
+  if (changes_anything) view_.distrust_variables();
 
   State state;
   for (int i = 0; i < 16; ++i)
@@ -47,12 +49,13 @@ Proof Runner::prove(const ThreadStart& start, const Ignored& ignored) {
     put(state, stack_.start, start.general[kRsp] - kRedZone, kUnknown);
   for (const Span span : ignored.memory) put(state, span.start, span.end, kUnknown);
   state.at.op = view_.op_at(start.rip);
-  run(state, [](const State&) { return false; });
+  const auto is_sought = [&](const Touch& store) { return store.start / kPageSize == *sought / kPageSize; };
+  run(state, [&](const State&) { return sought && std::ranges::any_of(writes_.all, is_sought); });
   if (why_ == Stop::Budget && steps_ > idle_at_) why_ = Stop::Idle;
   if (why_ == Stop::Budget && steps_ > content_at_) why_ = Stop::Content;
   publish();
-  return {written_.spans(), read_.spans(),          why_,         why_rip_, steps_ + view_.cost(),
-          useful_.steps,    steps_ - useful_.steps, effort_.haste};
+  return {written_.spans(), read_.spans(),          why_,          why_rip_, steps_ + view_.cost(),
+          useful_.steps,    steps_ - useful_.steps, effort_.haste, 0,        miss_};
 }
 
 bool Runner::is_spent() const {
@@ -60,7 +63,9 @@ bool Runner::is_spent() const {
          steps_ + view_.cost() > std::min(effort_.budget + reward_ * written_.count, effort_.most);
 }
 
-void Runner::go_well_past(uint64_t steps) { content_at_ = steps + steps / 2 + kStepsToSpare; }
+void Runner::go_well_past(uint64_t steps) {
+  content_at_ = steps + std::min(steps / 2, kLongSpare + steps / 8) + kStepsToSpare;
+}
 
 Runner::Flow Runner::stop(Stop why) {
   if (!std::exchange(failed_, true)) why_ = why, why_rip_ = rip_;

@@ -23,7 +23,8 @@ class Runner {
   // Each page that it finds written adds `reward` to its budget.
   Runner(View& view, const Effort& effort, uint64_t reward) : view_(view), effort_(effort), reward_(reward) {}
 
-  Proof prove(const ThreadStart& start, const Ignored& ignored);
+  // It ends early at a store to the page of `sought`.
+  Proof prove(const ThreadStart& start, const Ignored& ignored, std::optional<uint64_t> sought = {});
 
  private:
   enum class Flow : uint8_t { Stop, Next, Back };
@@ -131,6 +132,7 @@ class Runner {
   Flow run_import(State& state, Op& op);
   Flow jump(State& state, Op& op, const Value& indirect);
   void run_division(State& state, Op& op);
+  Flow run_atomic(State& state, Op& op);
   Flow step(State& state);
   Flow execute(State& state, Op& op);
 
@@ -208,6 +210,8 @@ class Runner {
   } useful_;
   bool failed_ = false, scouting_ = false, in_vector_op_ = false;
   Stop why_ = Stop::Instruction;
+  uint64_t first_rip_ = 0;
+  Proof::Miss miss_;
   struct {
     Arg arg;
     Value value;

@@ -18,7 +18,6 @@ constexpr uint64_t kMostStepsOfASummary = 30'000;
 constexpr int64_t kMostLapsOfASearch = 1 << 20;
 constexpr int64_t kMostLapsOfAnyLoop = UINT32_MAX;
 constexpr int kMostCallsDeep = 6;
-constexpr int kNone = FlowGraph::kNone;
 
 bool is_stub(const FlowGraph& graph) { return graph.nodes.size() <= 2; }
 
@@ -36,7 +35,7 @@ FlowGraph* Runner::graph_around(Op& op) {
   if (op.graph != nullptr) return op.graph;
   const std::optional<Span> function = function_at(view_, op.rip);
   FlowGraph* graph = graph_from(function ? function->start : op.rip);
-  if (graph != nullptr && (!function || graph->node_of(&op) == kNone)) {
+  if (graph != nullptr && (!function || graph->node_of(&op) == FlowGraph::kNone)) {
     graph = graph_from(op.rip);
     uint64_t lowest = op.rip;
     for (const FlowGraph::Loop& loop : graph == nullptr ? std::span<FlowGraph::Loop>() : graph->loops) {
@@ -51,9 +50,9 @@ FlowGraph* Runner::graph_around(Op& op) {
     const auto& [other, next, loop, ways_in] = graph->nodes[node];
     if (other->graph == nullptr)
       other->graph = graph, other->node = node,
-      other->is_head = loop != kNone && graph->loops[loop].head == node;
+      other->is_head = loop != FlowGraph::kNone && graph->loops[loop].head == node;
   }
-  op.is_head |= graph->node_of(&op) == kNone;
+  op.is_head |= graph->node_of(&op) == FlowGraph::kNone;
   return op.graph = graph;
 }
 
@@ -110,15 +109,15 @@ bool Runner::apply_effects(State& state, FlowGraph& graph, int loop) {
   return true;
 }
 
-// With kNone for a loop, it runs the whole function.
+// With FlowGraph::kNone for a loop, it runs the whole function.
 bool Runner::flood(FlowGraph& graph, int loop, const State& start, std::vector<State>& exits) {
   const int calls = start.calls;
   absl::node_hash_map<int, State> before;
   absl::btree_set<int> pending;
   std::vector<State> entries;  // to loops that have no hint
-  int from = kNone;
+  int from = FlowGraph::kNone;
   const auto arrive = [&](const State& state) {
-    const int node = state.calls == calls ? graph.node_of(state.at.op) : kNone;
+    const int node = state.calls == calls ? graph.node_of(state.at.op) : FlowGraph::kNone;
     if (!graph.holds(loop, node)) {
       const auto exit = std::ranges::find(exits, state.at, &State::at);
       return exit == exits.end() ? exits.push_back(copy_of(state)) : void(widen(*exit, state));
@@ -126,9 +125,9 @@ bool Runner::flood(FlowGraph& graph, int loop, const State& start, std::vector<S
     const auto [known, added] = before.try_emplace(node, state);
     steps_ += 4;
     const int inner = graph.nodes[node].loop;
-    const bool is_first_lap = added && inner != kNone && graph.loops[inner].head == node;
+    const bool is_first_lap = added && inner != FlowGraph::kNone && graph.loops[inner].head == node;
     if (is_first_lap && !is_bound_to_end(state, graph, inner)) stop(Stop::DataLoop);
-    for (int entered = inner; from != kNone && !graph.holds(entered, from);
+    for (int entered = inner; from != FlowGraph::kNone && !graph.holds(entered, from);
          entered = graph.loops[entered].parent) {
       if (!is_bound_to_end(state, graph, entered)) stop(Stop::DataLoop);
     }
@@ -156,7 +155,7 @@ bool Runner::flood(FlowGraph& graph, int loop, const State& start, std::vector<S
         const bool left = op.what == Do::Jump && op.to.type != Arg::Immediate && state.calls == calls;
         if ((left && !is_stub(graph)) || ((left || state.calls > calls) && !flood_call(state))) return false;
       }
-      node = state.calls == calls ? graph.node_of(state.at.op) : kNone;
+      node = state.calls == calls ? graph.node_of(state.at.op) : FlowGraph::kNone;
     } while (graph.holds(loop, node) && graph.nodes[node].ways_in == 1);
     arrive(state);
   }
@@ -171,7 +170,7 @@ bool Runner::flood_call(State& state) {
   FlowGraph* graph = graph_from(state.at.op->rip);
   std::vector<State> exits;
   const bool returns = ++summary_->calls <= kMostCallsDeep && graph != nullptr &&
-                       flood(*graph, kNone, state, exits) && exits.size() == 1 &&
+                       flood(*graph, FlowGraph::kNone, state, exits) && exits.size() == 1 &&
                        exits[0].calls < state.calls;
   --summary_->calls;
   if (returns) state = std::move(exits[0]);
@@ -211,8 +210,9 @@ bool Runner::begins_lap(Op& op, Flow flow) {
 
 bool Runner::skip_quiet_loop(State& state) {
   FlowGraph* graph = state.at.op->graph;
-  const int node = effort_.haste == Haste::None || graph == nullptr ? kNone : graph->node_of(state.at.op);
-  return node != kNone && graph->nodes[node].loop != kNone &&
+  const int node =
+      effort_.haste == Haste::None || graph == nullptr ? FlowGraph::kNone : graph->node_of(state.at.op);
+  return node != FlowGraph::kNone && graph->nodes[node].loop != FlowGraph::kNone &&
          summarize(state, *graph, graph->nodes[node].loop, effort_.haste);
 }
 

@@ -15,7 +15,7 @@ namespace {
 
 // Variables are the registers, the sides and size of the last comparison, and slots of the stack.
 enum : int { kLeft = 16, kRight, kSize, kFirstSlot, kVariables = 64, kNoVariable = -1 };
-constexpr size_t kMostNodes = 4000;
+constexpr size_t kMostLoopNodes = 4000;
 
 // A value, in terms of the variables as they were at the start of the lap.
 struct Term {
@@ -290,7 +290,7 @@ class LapSurvey {
 const std::vector<Count>& counts_of(View& view, FlowGraph& graph, int loop, bool framed) {
   std::optional<std::vector<Count>>& counts = graph.loops[loop].counts[framed ? 1 : 0];
   if (counts) return *counts;
-  if (graph.loops[loop].nodes.size() > kMostNodes) return counts.emplace();
+  if (graph.loops[loop].nodes.size() > kMostLoopNodes) return counts.emplace();
   return counts.emplace(LapSurvey(view, graph, loop, framed).counts());
 }
 

@@ -7,7 +7,7 @@ namespace keyspan::x86::ahead {
 namespace {
 
 constexpr uint64_t kStepsForARegion = 20;
-constexpr uint64_t kStepsForARead = 50;
+constexpr uint64_t kStepsForAViewRead = 50;
 constexpr size_t kLongestInstruction = 15;
 
 }  // namespace
@@ -36,7 +36,7 @@ View::Page* View::page_at(uint64_t address) {
   const uint64_t start = address / kPageSize * kPageSize;
   const auto [entry, added] = pages_.try_emplace(start);
   if (!added) return entry->second.get();
-  charge(kStepsForARead);
+  charge(kStepsForAViewRead);
   const Kind kind = region(address).kind;
   auto page = std::make_unique_for_overwrite<Page>();
   if (kind != Kind::Foreign && kind != Kind::Segment && process_.read_page(start, page->bytes.data()))

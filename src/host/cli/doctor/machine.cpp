@@ -16,7 +16,7 @@
 #include "cli/files.h"
 #include "os/proc.h"
 #include "pager/io_holds/page_refs.h"
-#include "transport/fast_gcm.h"
+#include "transport/gcm_key.h"
 #include "warden/warden.h"
 
 namespace keyspan::doctor {

@@ -63,13 +63,14 @@ Admission ask_to_enter(const char* run_dir, std::string_view space) {
     if (std::optional<warden::Packet> answer = warden::await_packet(agent)) {
       if (answer->kind != warden::EntryPacket::Welcome)
         throw std::runtime_error("cannot enter the node: " + answer->text);
-      auto& [init, cgroup, lifeline, time_namespace] = answer->descriptors;
+      auto& [init, cgroup, lifeline, findings, time_namespace] = answer->descriptors;
       const size_t blank = answer->text.find(' ');
       return {std::move(directory),
               std::move(agent),
               std::move(init),
               std::move(cgroup),
               std::move(lifeline),
+              std::move(findings),
               std::move(time_namespace),
               answer->text.substr(0, blank),
               answer->text.substr(blank + 1)};

@@ -21,8 +21,12 @@ namespace keyspan::enter {
 
 inline constexpr char kVariableShield = '_';
 
-// The Slurm job in which the key space was chosen, by the task prolog or by --space.
+// The Slurm job in which the key space was chosen, by the task prolog, by --space or by entering the job's
+// own.
 inline constexpr char kChosenInJobVariable[] = "KEYSPAN_SLURM_JOB";
+
+// The job and programs of a spread::Plan that this very `keyspan run` made. The program does not get it.
+inline constexpr char kOwnPlanVariable[] = "KEYSPAN_OWN_PLAN";
 
 // The modes. A program that starts off the node gets an IPC namespace in which no object can be made.
 inline constexpr std::string_view kOnNode = "on-node";
@@ -41,6 +45,7 @@ struct Admission {
   os::Fd init;            // a pidfd, which stands for the node's namespaces
   os::Fd cgroup;          // a child of the caller's
   os::Fd lifeline;        // for the tracer alone: see warden::Cgroups
+  os::Fd findings;        // likewise: see tracer::Findings
   os::Fd time_namespace;  // in a named key space: see warden::SpaceTags
   std::string space;
   std::string shim;

@@ -49,7 +49,7 @@ void kill_program(const os::Fd& program, uid_t user) {
   _exit(0);
 }
 
-void trace(int socket, const os::Fd& events, const os::Fd& lifeline) {
+void trace(int socket, const os::Fd& events, const os::Fd& lifeline, const os::Fd& findings) {
   // Out of reach of its user's signals, and of those for the job: a daemon still needs it afterwards.
   if (setsid() < 0 || setresuid(0, 0, 0) != 0) return;
   std::ignore = write(lifeline.get(), "", 1);
@@ -60,7 +60,7 @@ void trace(int socket, const os::Fd& events, const os::Fd& lifeline) {
     tracer::watch_launcher(origin.launcher, origin.launchers_id);
     const auto on_hang_up = [&] { kill_program(given[0], origin.user); };
     if (given[1]) {
-      tracer::serve(given[1], events, socket, on_hang_up);
+      tracer::serve(given[1], events, findings, socket, on_hang_up);
     } else if (poll(&runner, 1, -1) > 0) {
       on_hang_up();
     }
@@ -81,9 +81,10 @@ bool has_cpu_limit() {
 
 Helper fork_tracer(Admission& admission) {
   const os::Fd lifeline = std::move(admission.lifeline);
+  const os::Fd findings = std::move(admission.findings);
   const os::Fd events = open_in(admission.cgroup, "cgroup.events", O_RDONLY);
-  return start_helper(warden::kTracerName, {events.get(), lifeline.get()},
-                      [&](int socket) { trace(socket, events, lifeline); });
+  return start_helper(warden::kTracerName, {events.get(), lifeline.get(), findings.get()},
+                      [&](int socket) { trace(socket, events, lifeline, findings); });
 }
 
 // A limit on CPU time is meant for each process, and the tracer works for all of a job's. So it must not
@@ -91,29 +92,30 @@ Helper fork_tracer(Admission& admission) {
 Helper start_tracer(Admission& admission) {
   if (!has_cpu_limit()) return fork_tracer(admission);
   const os::Fd lifeline = std::move(admission.lifeline);
+  const os::Fd findings = std::move(admission.findings);
   const os::Fd events = open_in(admission.cgroup, "cgroup.events", O_RDONLY);
   return meet_helper([&](const os::Fd& ours, const os::Fd& theirs) {
     const char is_strict = callers_variable(kSavesVariable) == "strict" ? 1 : 0;
     const bool asked =
         os::send_packet(ours.get(), &is_strict, 1,
-                        std::array{admission.cgroup.get(), events.get(), lifeline.get()}) &&
+                        std::array{admission.cgroup.get(), events.get(), lifeline.get(), findings.get()}) &&
         warden::send_packet(admission.agent.get(), warden::EntryPacket::Trace, {}, std::array{theirs.get()});
     os::must(asked ? 0 : -1, "cannot ask the agent for a tracer");
   });
 }
 
 void become_tracer() {
-  std::array<os::Fd, 3> given;
+  std::array<os::Fd, 4> given;
   char is_strict = 0;
   if (getuid() != 0 || os::receive_packet(STDIN_FILENO, &is_strict, 1, given) <= 0)
     throw std::runtime_error("only the agent starts a tracer");
   // One that the runner forks has the job's variables already.
   if (is_strict != 0) choose_strict_saves();
-  const auto& [cgroup, events, lifeline] = given;
+  const auto& [cgroup, events, lifeline, findings] = given;
   // It belongs to the job, as the runner does; see warden::Cgroups.
   os::must(write(open_in(cgroup, "../cgroup.procs", O_WRONLY).get(), "0", 1), "cannot join the job's cgroup");
-  become_helper(warden::kTracerName, STDIN_FILENO, {events.get(), lifeline.get()},
-                [&given](int socket) { trace(socket, given[1], given[2]); });
+  become_helper(warden::kTracerName, STDIN_FILENO, {events.get(), lifeline.get(), findings.get()},
+                [&given](int socket) { trace(socket, given[1], given[2], given[3]); });
 }
 
 void install_filter(const os::Fd& tracer, pid_t launcher, pid_t launchers_id) {

@@ -13,11 +13,13 @@ namespace {
 
 using namespace std::string_literals;
 
-// Of launchers that have no variable for each start: MPICH's and Intel's, Open MPI's before 2.0, PBS's,
-// LSF's, Flux's and PALS's.
-constexpr const char* kRankVariables[] = {"PMI_RANK",    "PMI_ID",        "OMPI_COMM_WORLD_RANK",
-                                          "PBS_TASKNUM", "LSF_PM_TASKID", "FLUX_TASK_RANK",
+// Of MPICH's launcher and Intel's, Open MPI's before 2.0, Flux's and PALS's.
+constexpr const char* kRankVariables[] = {"PMI_RANK", "PMI_ID", "OMPI_COMM_WORLD_RANK", "FLUX_TASK_RANK",
                                           "PALS_RANKID"};
+
+// By which those name a start. The first three may run under the last two.
+constexpr const char* kStartVariables[] = {"I_MPI_HYDRA_UUID", "OMPI_MCA_ess_base_jobid",
+                                           "OMPI_MCA_orte_ess_jobid", "PALS_APID", "FLUX_JOB_ID"};
 
 size_t hash_of_variables(std::initializer_list<const char*> names) {
   std::string values;
@@ -33,6 +35,15 @@ size_t hash_of_control_port(pid_t launcher) {
   return at == std::string::npos ? 0 : std::hash<std::string_view>()(&words[at + option.size()]);
 }
 
+// Ranks that show nothing else still belong together, and a key space can keep two such jobs apart.
+size_t hash_of_start(pid_t launcher) {
+  if (const size_t port = hash_of_control_port(launcher)) return port;
+  for (const char* name : kStartVariables) {
+    if (!callers_variable(name).empty()) return hash_of_variables({name});
+  }
+  return 0;
+}
+
 size_t identify(pid_t launcher) {
   // What a script has only inherited from such a daemon does not make it one.
   const std::string inherited = '\0' + os::read_proc(launcher, "environ");
@@ -42,7 +53,9 @@ size_t identify(pid_t launcher) {
   };
   if (sets("PMIX_NAMESPACE")) return hash_of_variables({"PMIX_NAMESPACE"});
   if (sets("SLURM_STEP_ID")) return hash_of_variables({"SLURM_JOB_ID", "SLURM_STEP_ID"});
-  if (std::ranges::any_of(kRankVariables, sets)) return hash_of_control_port(launcher);
+  if (std::ranges::any_of(kRankVariables, sets)) return hash_of_start(launcher);
+  if (sets("PBS_TASKNUM")) return hash_of_variables({"PBS_JOBID"});
+  if (sets("LSF_PM_TASKID")) return hash_of_variables({"LSB_JOBID"});
   return tracer::offset_of_machine() + launcher;
 }
 

@@ -12,6 +12,7 @@
 
 #include "abi/entry_protocol.h"
 #include "cli/enter/enter.h"
+#include "cli/job_profile.h"
 #include "os/pidfd.h"
 #include "os/standard_error.h"
 #include "warden/ipc_namespace.h"
@@ -71,6 +72,8 @@ void restore_environment() {
   for (char** variable = environ; *variable != nullptr; ++variable) {
     if (**variable == kVariableShield) ++*variable;
   }
+  unsetenv(kOwnPlanVariable);
+  unsetenv(cli::kProfilerVariable);
 }
 
 void preload_shim() {
@@ -153,6 +156,9 @@ Admission admission_or_off_node(const Request& request) {
   restore_environment();
   preload_shim();
   if (!admission.space.empty()) setenv(warden::kSpaceVariable, admission.space.c_str(), 1);
+  if (const char* job = getenv("SLURM_JOB_ID");
+      job != nullptr && admission.space == fmt::format("slurm:{}", job))
+    setenv(kChosenInJobVariable, job, 1);
   char nothing = 0;
   std::ignore = read(gate.get(), &nothing, 1);
   std::signal(SIGCHLD, callers.on_child);

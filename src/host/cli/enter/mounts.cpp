@@ -48,13 +48,18 @@ std::string privacy_options() {
   return options;
 }
 
-// The kernel's own would show the sealed IPC namespace.
-void mount_listings(const fs::path& socket) {
+// The kernel's own /proc/sysvipc would show the sealed IPC namespace.
+void mount_agents_folders(const fs::path& socket) {
   const std::optional<warden::Packet> answer = warden::await_packet(os::connect_unix(socket, SOCK_SEQPACKET));
-  // With no answer the node is ending, and the runner will say why.
-  const std::string options = answer ? "fd=" + std::to_string(answer->descriptors[0].get()) : "mode=555";
-  os::must(mount("keyspan", "/proc/sysvipc", answer ? "fuse" : "tmpfs", kInert | MS_RDONLY, options.c_str()),
-           "cannot mount /proc/sysvipc");
+  for (size_t index = 0; const char* place : {"/proc/sysvipc", warden::kCopiesPath}) {
+    // With no answer the node is ending, and the runner will say why.
+    const std::string options =
+        answer ? "fd=" + std::to_string(answer->descriptors[index++].get()) : "mode=555";
+    const int result =
+        mount("keyspan", place, answer ? "fuse" : "tmpfs", kInert | MS_RDONLY, options.c_str());
+    // Under an outer `keyspan run`, that very file system may be there already.
+    if (result != 0 && errno != EBUSY) os::must(result, std::string("cannot mount ") + place);
+  }
 }
 
 }  // namespace
@@ -86,7 +91,7 @@ void mount_node_view(const Admission& admission, std::string proc_options) {
     os::must(mount(shm.c_str(), "/dev/shm", nullptr, MS_BIND, nullptr), "cannot mount the node's /dev/shm");
 
   os::must(mount("proc", "/proc", "proc", kInert, proc_options.c_str()), "cannot mount /proc");
-  mount_listings(node / warden::kListingsSocket);
+  mount_agents_folders(node / warden::kListingsSocket);
   const fs::path limits = warden::limits_folder(node, admission.space);
   bind_read_only("/proc/sysvipc", node / warden::kIpcView / warden::kProcListings);
   bind_read_only(limits, node / warden::kIpcView / warden::kProcLimits);

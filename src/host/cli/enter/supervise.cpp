@@ -15,6 +15,7 @@
 #include "cli/enter/enter.h"
 #include "cli/enter/held_end.h"
 #include "cli/enter/terminal.h"
+#include "cli/job_profile.h"
 #include "os/pidfd.h"
 #include "warden/entry_packet.h"
 
@@ -130,7 +131,7 @@ int relay_until_end(pid_t program, const Helper& witness, os::Fd latch, const ch
 }
 
 // Waits until the node has committed the program's end, or cannot.
-warden::Packet settle(const os::Fd& agent) {
+warden::Packet settle(const os::Fd& agent, std::string& unstarted) {
   // This waits for as long as the cluster does, so let the user break it off.
   sigset_t interrupts;
   sigemptyset(&interrupts);
@@ -140,8 +141,13 @@ warden::Packet settle(const os::Fd& agent) {
   }
   sigprocmask(SIG_UNBLOCK, &interrupts, nullptr);
 
-  warden::send_packet(agent.get(), warden::EntryPacket::Ended);
-  return warden::await_packet(agent).value_or(
+  warden::send_packet(agent.get(), warden::EntryPacket::Ended, callers_variable(kOwnPlanVariable));
+  std::optional<warden::Packet> answer = warden::await_packet(agent);
+  if (answer && answer->kind == warden::EntryPacket::Unstarted) {
+    unstarted = answer->text;
+    answer = warden::await_packet(agent);
+  }
+  return std::move(answer).value_or(
       warden::Packet{.kind = warden::EntryPacket::Refused, .text = "the node's agent is gone"});
 }
 
@@ -150,6 +156,13 @@ bool has_processes(const os::Fd& cgroup) {
   std::array<char, 128> text{};
   return read(events.get(), text.data(), text.size() - 1) > 0 &&
          std::string_view(text.data()).starts_with("populated 1");
+}
+
+// A misspelt name would otherwise keep a whole job on one node in silence. A daemon may start it yet. The
+// cgroup also has the caller's other jobs, but the tracer ends with the last process of this one.
+void report_unstarted(const std::string& lines, const Helper& tracer, const os::Fd& program_cgroup) {
+  if (!lines.empty() && (!has_processes(program_cgroup) || os::has_ended(tracer.pidfd.get(), kExitPatience)))
+    fputs(lines.c_str(), stderr);
 }
 
 // The helpers are in the cgroup of the caller's job, which a scheduler may remove as soon as we have ended.
@@ -192,8 +205,11 @@ void supervise(pid_t program, const Admission& admission, const Helper& tracer, 
                os::Fd latch, const char* name) {
   const int status = relay_until_end(program, witness, std::move(latch), name);
   const int fatal_signal = WIFSIGNALED(status) ? WTERMSIG(status) : 0;
-  const warden::Packet answer = settle(admission.agent);
+  std::string unstarted;
+  const warden::Packet answer = settle(admission.agent, unstarted);
   dismiss(tracer, witness, admission.cgroup);
+  if (fatal_signal == 0) report_unstarted(unstarted, tracer, admission.cgroup);
+  cli::end_job_profile(atoi(std::string(callers_variable(cli::kProfilerVariable)).c_str()));
   if (fatal_signal == SIGKILL && !answer.text.empty()) {
     say(name, "was killed: " + answer.text);
   } else if (answer.kind != warden::EntryPacket::Settled) {

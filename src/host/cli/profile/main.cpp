@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <csignal>
+#include <future>
+#include <thread>
 
 #include "admin/usage.h"
 #include "cli/profile/print.h"
@@ -12,11 +14,15 @@
 namespace keyspan::cli {
 namespace {
 
+using std::chrono::milliseconds;
+
+constexpr auto kLongestWindow = std::chrono::duration_cast<milliseconds>(profile::kLongestWindow);
 constexpr size_t kCommandLength = 15;  // the kernel keeps no more of a program's name
 
 struct Options {
   Target target;
   bool json = false;
+  bool for_run = false;  // see cli/job_profile.h
   double seconds = 5;
   size_t rows = 8;
   std::vector<std::string> programs;
@@ -33,61 +39,127 @@ struct Options {
   }
 };
 
-// Holds an interrupt back, so that the window that is under way can end.
-class Interrupt {
+// Holds the signal that ends the profile back, so that the window that is under way can end.
+class Ending {
  public:
-  Interrupt() {
+  explicit Ending(int signal) {
     sigemptyset(&signals_);
-    sigaddset(&signals_, SIGINT);
+    sigaddset(&signals_, signal);
     sigprocmask(SIG_BLOCK, &signals_, nullptr);
   }
 
-  bool take() {
+  bool has_come() {
     const timespec none{};
-    return sigtimedwait(&signals_, nullptr, &none) == SIGINT;
+    return has_come_ |= sigtimedwait(&signals_, nullptr, &none) > 0;
   }
 
  private:
   sigset_t signals_{};
+  bool has_come_ = false;
 };
 
-// A profile is of use even while shards are out of reach, and then has no keys.
-void name_objects(const std::filesystem::path& agent, Summary& summary) {
-  try {
-    summary.name(ask_objects(agent, "outlines"));
-  } catch (const std::runtime_error& error) {
-    fmt::print(stderr, "keyspan: some keys are unknown: {}\n", error.what());
-  }
-}
+class Watch {
+ public:
+  explicit Watch(const Options& options) : options_(options), agent_(options.target.run_dir()) {}
 
-void show_profile(const Options& options) {
-  const std::filesystem::path agent = options.target.run_dir();
-  Interrupt interrupt;
-  Summary summary;
-  name_objects(agent, summary);
-  std::set<std::string> silent;
-  const std::chrono::milliseconds length(std::llround(options.seconds * 1000));
-  std::chrono::milliseconds watched{};
-  do {
-    const auto window = std::min(
-        length - watched, std::chrono::duration_cast<std::chrono::milliseconds>(profile::kLongestWindow));
-    const Json nodes = ask_as_user(agent, {{"command", "profile"}, {"window_ms", window.count()}});
+  milliseconds watched() const { return watched_; }
+  const Summary& summary() const { return summary_; }
+
+  // A profile is of use even while shards are out of reach, and then has no keys.
+  void name_objects() {
+    try {
+      summary_.name(ask_objects(agent_, "outlines"));
+    } catch (const std::runtime_error& error) {
+      if (!options_.for_run) fmt::print(stderr, "keyspan: some keys are unknown: {}\n", error.what());
+    }
+  }
+
+  struct Recorded {
+    Json nodes = Json::object();
+    milliseconds length{};
+  };
+
+  // Any thread may call it.
+  Recorded record(milliseconds length) const {
+    return {ask_as_user(agent_, {{"command", "profile"}, {"window_ms", length.count()}}), length};
+  }
+
+  void add(const Recorded& window) {
+    const auto& [nodes, length] = window;
+    std::vector<Summary::Seen> job;
     for (const auto& [node, answer] : nodes.items()) {
       if (!answer.contains("processes")) {
-        silent.insert(node);
+        silent_.insert(node);
         continue;
       }
-      for (const profile::Process& process : nlohmann::json(answer["processes"]).get<profile::Window>()) {
-        if (options.wants(process)) summary.add(node, process);
+      for (profile::Process& process : nlohmann::json(answer["processes"]).get<profile::Window>()) {
+        if (options_.wants(process)) job.push_back({node, std::move(process)});
       }
     }
-    watched += window;
-  } while (watched < length && !interrupt.take());
-  name_objects(agent, summary);
-  Json report{{"seconds", std::chrono::duration<double>(watched).count()}, {"silent_nodes", silent}};
-  report.update(summary.report(options.rows));
-  if (!options.json) return print_profile(report);
-  fmt::print("{}\n", report.dump(2, ' ', false, Json::error_handler_t::replace));
+    summary_.add(job, length);
+    watched_ += length;
+  }
+
+  void print() const {
+    Json report{{"seconds", std::chrono::duration<double>(watched_).count()}, {"silent_nodes", silent_}};
+    report.update(summary_.report(options_.rows));
+    if (!options_.json) return print_profile(report);
+    fmt::print("{}\n", report.dump(2, ' ', false, Json::error_handler_t::replace));
+  }
+
+ private:
+  const Options& options_;
+  const std::filesystem::path agent_;
+  Summary summary_;
+  std::set<std::string> silent_;
+  milliseconds watched_{};
+};
+
+void profile_for_a_time(const Options& options) {
+  Watch watch(options);
+  Ending interrupt(SIGINT);
+  watch.name_objects();
+  const milliseconds length(std::llround(options.seconds * 1000));
+  do {
+    watch.add(watch.record(std::min(length - watch.watched(), kLongestWindow)));
+  } while (watch.watched() < length && !interrupt.has_come());
+  watch.name_objects();
+  watch.print();
+}
+
+// It says nothing until the job has ended, so that it tears none of the job's lines. The job's end waits for
+// the last window, so those are short at first.
+void profile_a_run(const Options& options) {
+  constexpr milliseconds kShortestWindow{250};
+  Watch watch(options);
+  Ending end(SIGRTMIN);
+  if (dup2(STDERR_FILENO, STDOUT_FILENO) < 0) return;
+  std::string gap;
+  milliseconds next_naming{};
+  Watch::Recorded last;
+  while (!end.has_come() && !watch.summary().is_full()) {
+    // The time between two windows goes unseen, so each is added up during the next.
+    auto next = std::async(std::launch::async, &Watch::record, &watch,
+                           std::clamp(watch.watched() / 8, kShortestWindow, kLongestWindow));
+    watch.add(std::exchange(last, {}));
+    // The job removes its objects before it ends. A listing asks every shard, so they get rarer.
+    if (watch.watched() >= next_naming && watch.summary().has_new_objects()) {
+      watch.name_objects();
+      next_naming = 2 * watch.watched();
+    }
+    try {
+      last = next.get();
+    } catch (const std::runtime_error& error) {
+      gap = error.what();
+      std::this_thread::sleep_for(kShortestWindow);
+    }
+  }
+  if (watch.summary().is_full()) gap = "the job had too many processes or objects";
+  watch.add(last);
+  while (!end.has_come()) std::this_thread::sleep_for(kShortestWindow);
+  fmt::print("\nkeyspan: the profile of key space {}\n", options.space.value_or(""));
+  if (!gap.empty()) fmt::print("It misses some of the time: {}.\n", gap);
+  watch.print();
 }
 
 int parse_and_profile(int argc, char** argv) {
@@ -102,12 +174,13 @@ int parse_and_profile(int argc, char** argv) {
   app.add_option("--rows", options.rows, "How many waits and pages to list (default: 8)")
       ->check(CLI::Range(1, 1000));
   app.add_flag("--json", options.json, "Print JSON");
+  app.add_flag("--for-run", options.for_run)->group("");
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
     return admin::answer_usage(app, error, 2);
   }
-  show_profile(options);
+  options.for_run ? profile_a_run(options) : profile_for_a_time(options);
   return 0;
 }
 

@@ -115,7 +115,7 @@ class Symbols::Image {
       const auto module = std::ranges::find_if(
           modules_, [&](const Module& each) { return each.start <= address && address < each.end; });
       if (module == modules_.end()) break;
-      if (name_of(*module) != kShim) describe(*module, address, frames);
+      if (name_of(*module) != kShim && !is_stub(address)) describe(*module, address, frames);
       if (frames.size() >= kMostFrames || (!frames.empty() && frames.back().function == "main")) break;
     }
     frames.resize(std::min(frames.size(), kMostFrames));
@@ -124,6 +124,16 @@ class Symbols::Image {
 
  private:
   static constexpr pid_t kThreadId = 1;
+
+  // One that only jumps to a library's function.
+  bool is_stub(uint64_t address) const {
+    Dwfl_Module* module = dwfl_addrmodule(dwfl_.get(), address);
+    Dwarf_Addr bias = 0;
+    Elf_Scn* section = module != nullptr ? dwfl_module_address_section(module, &address, &bias) : nullptr;
+    GElf_Shdr header{};
+    // Only the sections of stubs have entries of one size.
+    return section != nullptr && gelf_getshdr(section, &header) != nullptr && header.sh_entsize != 0;
+  }
 
   void describe(const Module& module, uint64_t address, std::vector<Frame>& frames) {
     Frame frame{fmt::format("{:#x}", address - module.bias), name_of(module)};

@@ -23,7 +23,7 @@ class AttachServer final : private sysv::Waiter {
   // Takes connections again, after running out of descriptors.
   void sweep() { listening_.set_events(EPOLLIN); }
 
-  // A programs::PagerCall, for Zero and Proceed.
+  // A programs::PagerCall, for Zero, Proceed and Unmapped.
   void handle_call(uint32_t uid, const Request& request, const std::function<void(int error)>& done);
 
   void end();

@@ -30,7 +30,6 @@ class PageTables {
   }
 
   int64_t bytes() const { return static_cast<int64_t>(tables_.size()) * kSize; }
-  int64_t& total() const { return total_; }
 
  private:
   static constexpr int64_t kSize = pages::kPageSize;

@@ -58,6 +58,11 @@ PageRange WritablePages::erase(SegmentId segment, PageRange range) {
   return range;
 }
 
+PageRange WritablePages::hull(SegmentId segment, PageRange range) const {
+  const auto found = pages_.find(segment);
+  return found == pages_.end() ? PageRange() : found->second.hull(range);
+}
+
 void WritablePages::erase_segments(absl::FunctionRef<bool(SegmentId)> is_gone) {
   absl::erase_if(pages_, [&](const auto& entry) {
     if (!is_gone(entry.first)) return false;

@@ -29,13 +29,12 @@ class WritablePages {
   WritablePages(const WritablePages&) = delete;
   ~WritablePages();
 
-  WriterIndex& index() const { return index_; }
-
   void insert(pages::SegmentId segment, pages::PageRange range);
   void inherit(const WritablePages& parent);
 
   // Returns the smallest range that holds all the pages removed.
   pages::PageRange erase(pages::SegmentId segment, pages::PageRange range);
+  pages::PageRange hull(pages::SegmentId segment, pages::PageRange range) const;  // the same, removing none
   void erase_segments(absl::FunctionRef<bool(pages::SegmentId)> is_gone);
 
  private:

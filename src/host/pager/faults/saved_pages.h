@@ -7,12 +7,11 @@
 
 namespace keyspan::pager {
 
-// Remembers why the node's copies of strict pages were last saved, so that a profile can say so.
+// Remembers why the node last gave up its rights to pages, so that a profile can say so.
 class SavedPages {
  public:
   void on_leaving(const pages::Leaving& leaving) {
     using Reason = pages::Leaving::Reason;
-    if (is_lazy(leaving.segment)) return;
     const auto entry = extents_.try_emplace(pages::ExtentId::of(leaving.segment, leaving.first)).first;
     const auto update = [&](pages::PageSet& saved, Reason reason) {
       saved =
@@ -20,13 +19,22 @@ class SavedPages {
     };
     update(entry->second.released, Reason::Released);
     update(entry->second.chosen, Reason::Chosen);
-    if ((entry->second.released | entry->second.chosen).none()) extents_.erase(entry);
+    const pages::PageSet left = leaving.written | leaving.dropped;
+    pages::PageSet& taken = entry->second.taken;
+    taken = leaving.reason == Reason::Recalled ? taken | left : taken - left;
+    if ((entry->second.released | entry->second.chosen | taken).none()) extents_.erase(entry);
+  }
+
+  bool was_taken(const pages::Fault& fault) const {
+    const auto entry = extents_.find(pages::ExtentId::of(fault.segment, fault.page));
+    return entry != extents_.end() && entry->second.taken.has(pages::place_of(fault.page));
   }
 
   programs::SavedBy cause_of(const pages::Fault& fault) const {
     using programs::SavedBy;
     const auto entry = extents_.find(pages::ExtentId::of(fault.segment, fault.page));
-    if (fault.access != pages::Access::Write || entry == extents_.end()) return SavedBy::Nothing;
+    if (fault.access != pages::Access::Write || is_lazy(fault.segment) || entry == extents_.end())
+      return SavedBy::Nothing;
     const unsigned place = pages::place_of(fault.page);
     if (entry->second.released.has(place)) return SavedBy::Release;
     return entry->second.chosen.has(place) ? SavedBy::Node : SavedBy::Nothing;
@@ -40,6 +48,7 @@ class SavedPages {
   struct Saved {
     pages::PageSet released;
     pages::PageSet chosen;
+    pages::PageSet taken;  // by another node
   };
 
   absl::btree_map<pages::ExtentId, Saved> extents_;

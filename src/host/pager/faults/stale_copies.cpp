@@ -25,7 +25,7 @@ constexpr Duration kSliceOfSweep = 10ms;
 constexpr uint64_t kIsFile = 1 << 2;
 constexpr uint64_t kIsPresent = 1 << 3;
 constexpr uint64_t kIsSwapped = 1 << 4;
-struct Region {
+struct PagemapRegion {
   uint64_t start, end, categories;
 };
 struct PagemapScan {
@@ -34,7 +34,7 @@ struct PagemapScan {
   uint64_t start = 0;
   uint64_t end = 0;
   uint64_t walk_end = 0;
-  Region* found = nullptr;
+  PagemapRegion* found = nullptr;
   uint64_t most_regions = 1;
   uint64_t most_pages = 1;
   uint64_t inverted = kIsFile;
@@ -72,7 +72,7 @@ std::optional<Mapping> find_copy(const os::Fd& pagemap, const Mapping& mapping, 
 }  // namespace
 
 bool has_private_page(const os::Fd& pagemap, uint64_t start, uint64_t end) {
-  Region region{};
+  PagemapRegion region{};
   PagemapScan scan{.start = start, .end = end, .found = &region};
   if (ioctl(pagemap.get(), _IOWR('f', 16, PagemapScan), &scan) <= 0) return false;
   std::vector<uint64_t> entries((end - region.start) / pages::kPageSize);
@@ -153,7 +153,7 @@ bool StaleCopies::is_looking_at(const pages::Leaving& leaving) const {
   return awaited.any() && awaited.covers(leaving.written | leaving.dropped);
 }
 
-// The sweep looks again, since a pinned page is not hidden.
+// The sweep looks again, since a page that is only saved is not hidden.
 pages::PageSet StaleCopies::before_leaving(const pages::Leaving& leaving, const pages::PageSet& pages) {
   if (pages.none() || !has_readers(leaving.segment)) return {};
   const ExtentKey key{leaving.segment, leaving.first};
@@ -291,17 +291,19 @@ bool StaleCopies::look_at(const Orphan& orphan) {
 }
 
 // A process that has made the attachment writable has chosen to have copies, and was told so.
-bool StaleCopies::refuse(AddressSpaceId id, const Mapping& stale) {
-  const Spaces::Owner& owner = spaces_.owner(id);
-  const std::optional<KernelMapping> mapping = ProcessMappings(owner.host_pid).at(stale.start);
-  if (!mapping) return false;
+bool StaleCopies::refuse(AddressSpaceId id, pid_t process, const Mapping& stale) {
+  const os::Fd pidfd(os::open_pidfd(process));
+  const std::optional<KernelMapping> mapping = ProcessMappings(process).at(stale.start);
+  if (!mapping || !pidfd) return false;
   if (mapping->end == 0 || mapping->writable != 0) return true;
   const bool is_told = spaces_.announce_kill(
-      id, fmt::format("this process has private copies of pages of shared memory segment {}, as "
-                      "when a driver pins a SHM_RDONLY attachment, and they are going stale. Give the "
-                      "driver a private buffer.",
-                      segments_.shmid(stale.segment)));
-  if (is_told) os::send_signal(owner.pidfd, SIGKILL);
+      id,
+      fmt::format("this process has private copies of pages of shared memory segment {}, as "
+                  "when a driver pins a SHM_RDONLY attachment, and they are going stale. Give the "
+                  "driver a private buffer.",
+                  segments_.shmid(stale.segment)),
+      pidfd.get());
+  if (is_told) os::send_signal(pidfd.get(), SIGKILL);
   return is_told;
 }
 
@@ -313,9 +315,18 @@ bool StaleCopies::look_at(AddressSpaceId id, const Extents& batch) {
   space->layout().for_each(batch.begin()->first.first, [&](const Mapping& mapping) {
     if (mapping.is_private()) mappings.push_back(mapping);
   });
+  // The owner's first thread may have ended, and a child in a pid namespace of its own never becomes an
+  // owner.
+  const auto find_inhabitant = [&] {
+    const std::optional<Inhabitant> found = inhabitant_of(space->userfault().fd());
+    const pid_t owner = spaces_.owner(id).host_pid;
+    return found && found->thread == 0 ? Inhabitant{owner, owner} : found;
+  };
+  const std::optional<Inhabitant> inhabitant = find_inhabitant();
+  if (!inhabitant) return false;
   const auto stale = space->userfault().attempt(
-      [process = spaces_.owner(id).host_pid, mappings, batch]() -> std::vector<Mapping> {
-        const os::Fd pagemap = os::open_proc(process, "pagemap");
+      [thread = inhabitant->thread, mappings, batch]() -> std::vector<Mapping> {
+        const os::Fd pagemap = os::open_proc(thread, "pagemap");
         for (const Mapping& mapping : mappings) {
           for (const auto& [key, pages] : batch) {
             if (const auto part = find_copy(pagemap, mapping, key.second, pages)) return {*part};
@@ -324,7 +335,9 @@ bool StaleCopies::look_at(AddressSpaceId id, const Extents& batch) {
         return {};
       },
       UINT64_MAX);
-  return stale && (stale->empty() || refuse(id, stale->front()));
+  // One that left before the look has shown nothing.
+  if (!stale || find_inhabitant().value_or(Inhabitant{-1}).thread != inhabitant->thread) return false;
+  return stale->empty() || refuse(id, inhabitant->process, stale->front());
 }
 
 }  // namespace keyspan::pager

@@ -19,8 +19,8 @@ bool has_private_page(const os::Fd& pagemap, uint64_t start, uint64_t end);
 //
 // So it is not read stale. Before a page can change, here or elsewhere, it is *hidden*: taken out of
 // every mapping, so that no new copy can be made without a fault. Then the readers are looked at. And before
-// it is *shown* in a private mapping again, its writers lose their access. A writer that is such a reader
-// itself hides nothing, and leaves later copies to the sweep.
+// it is *shown* in a private mapping again, other processes lose their write access, and transfers end. The
+// reader keeps its own, so a copy that only its own stores outdate is left to the sweep.
 //
 // A look for such copies takes a time that grows with the readers and the pages, so each turn of the loop
 // does only a slice, and what needs the look waits.
@@ -105,7 +105,7 @@ class StaleCopies {
   void step(Search& search);
   void take_batch(Search& search);
   bool look_at(const Orphan& orphan);
-  bool refuse(AddressSpaceId id, const Mapping& stale);
+  bool refuse(AddressSpaceId id, pid_t process, const Mapping& stale);
   bool look_at(AddressSpaceId id, const Extents& batch);
 
   Wiring& wiring_;

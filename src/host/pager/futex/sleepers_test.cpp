@@ -14,6 +14,10 @@
 #include "pager/puppet_test.h"
 #include "programs/proc.h"
 
+// libc's own name for clone. ThreadSanitizer takes a child of the usual one for a fork.
+// NOLINTNEXTLINE(bugprone-reserved-identifier, readability-identifier-naming)
+extern "C" int __clone(int (*body)(void*), void* stack, int flags, void* argument, ...);
+
 namespace keyspan::pager {
 namespace {
 
@@ -60,8 +64,8 @@ TEST(SleeperProbe, FindsEachThreadsSharedWaitEvenAfterAStop) {
 TEST(SleeperProbe, HasNoAnswerWhenAnotherProcessSharesTheMemory) {
   const Puppet child([] {
     std::array<char, 65536> stack;
-    clone([](void*) { return prctl(PR_SET_PDEATHSIG, SIGKILL) + static_cast<int>(sleep(120)); }, stack.end(),
-          CLONE_VM, nullptr);
+    __clone([](void*) { return prctl(PR_SET_PDEATHSIG, SIGKILL) + static_cast<int>(sleep(120)); },
+            stack.end(), CLONE_VM, nullptr);
     pause();
   });
   EXPECT_TRUE(eventually([&] {

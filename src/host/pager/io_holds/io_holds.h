@@ -20,14 +20,17 @@ class IoHolds {
   // pages::Memory::secure.
   pages::Busy secure(const pages::Leaving& leaving);
 
+  // Whether secure() has nothing to do in the extent but to protect and count.
+  bool is_undisturbed(const pages::ExtentId& extent) const;
+
   // Whether one of the pages must not be mapped with this access yet: it is stashed, or new I/O holds would
   // keep it from a node or release that waits. That can change with secure(), poll() and time.
   bool holds_back(pages::SegmentId segment, pages::PageRange range, pages::Access access) const;
 
-  // See StaleCopies. Both pass over pinned pages, which may stay so for ever, and return false if they must
-  // be tried again.
+  // See StaleCopies. Both return false if they must be tried again. Like another node, each waits for a page
+  // that is pinned. The second leaves the reader's own write access, since one instruction may need both.
   bool hide_from_readers(pages::SegmentId segment, pages::PageRange range);
-  bool take_from_writers(pages::SegmentId segment, pages::PageIndex page);
+  bool take_from_writers(pages::SegmentId segment, pages::PageIndex page, const Space& reader);
 
   // The pages as secure() last saw them, by their place in the extent.
   using Folios = std::array<PageRefs, pages::kExtentPages>;
@@ -61,6 +64,11 @@ class IoHolds {
     bool recalled = false;
   };
 
+  struct Tries {
+    Time first;
+    Time last;
+  };
+
   struct Found {
     pages::PageSet busy;
     pages::PageSet held_for_io;  // those of them that are certain to be in I/O
@@ -70,7 +78,9 @@ class IoHolds {
   auto waits_in(pages::SegmentId segment, pages::PageRange range) const;
   Found find(const pages::Leaving& leaving, const pages::PageSet& pages);
   Found find_after_drain(const pages::Leaving& leaving, const pages::PageSet& pages);
-  pages::PageSet protect(const pages::Leaving& leaving, const pages::PageSet& pages);
+  pages::PageSet protect(const pages::Leaving& leaving, const pages::PageSet& pages,
+                         const Space* spared = nullptr);
+  bool note_turn(const PageKey& page, bool has_come);
   pages::PageSet unmap(const pages::Leaving& leaving, const pages::PageSet& pages);
   pages::PageSet hide(const pages::Leaving& leaving, const pages::PageSet& pages);
   pages::Busy note(const pages::Leaving& leaving, const Found& found);
@@ -85,6 +95,7 @@ class IoHolds {
   Folios folios_{};
   absl::btree_map<PageKey, Wait> waits_;
   absl::btree_map<pages::SegmentId, Time> stashes_;  // since when each file has had one
+  absl::btree_map<PageKey, Tries> awaited_turns_;    // of private readers, or of writers beside them
   Time next_put_back_;
   absl::btree_map<pages::SegmentId, Time> reported_;  // lately
   os::Workers drainer_{wiring_.loop, 1};

@@ -8,6 +8,8 @@
 #include <algorithm>
 #include <array>
 #include <memory>
+#include <mutex>
+#include <vector>
 
 #include "base/check.h"
 #include "bpf/object.h"
@@ -29,15 +31,20 @@ void* map_or_throw(size_t size, int flags, int fd) {
 
 class Counter {
  public:
-  std::span<const PageRefs> run(int fd, pages::PageRange range) {
+  // Without a file, it counts `folios`.
+  std::span<const PageRefs> run(int fd, pages::PageRange range, std::span<const PageRefs> folios = {}) {
+    thread_local std::vector<PageRefs> result;
     KS_CHECK(range.count <= kPagesPerCall);
+    const std::lock_guard lock(mutex_);
+    std::ranges::copy(folios, call->pages);
     call->fd = fd;
     call->first = range.first;
     call->count = range.count;
     bpf::Object::run(program_);
     if (call->failed != 0)
       throw std::runtime_error("the BPF program that finds pages held for I/O cannot read them");
-    return {call->pages, range.count};
+    result.assign(call->pages, call->pages + range.count);
+    return result;
   }
 
   bpf::Object object{page_refs};
@@ -45,10 +52,12 @@ class Counter {
 
  private:
   int program_ = object.program("count_refs");
+  std::mutex mutex_;
 };
 
+// Never destroyed, since a worker may outlast main().
 Counter& counter() {
-  static Counter only;
+  static Counter& only = *new Counter;
   return only;
 }
 
@@ -63,9 +72,18 @@ long move_no_pages() {
 std::span<const PageRefs> count_refs(int fd, pages::PageRange range) { return counter().run(fd, range); }
 
 std::span<const PageRefs> recount_refs(std::span<const PageRefs> folios) {
-  KS_CHECK(folios.size() <= kPagesPerCall);
-  std::ranges::copy(folios, counter().call->pages);
-  return counter().run(-1, {0, folios.size()});
+  return counter().run(-1, {0, folios.size()}, folios);
+}
+
+bool are_unheld(int fd, pages::PageIndex first, const pages::PageSet& pages) {
+  bool are_all = true;
+  pages.for_each_run([&](unsigned from, unsigned end) {
+    are_all =
+        are_all && std::ranges::all_of(count_refs(fd, {first + from, end - from}), [](const PageRefs& refs) {
+          return refs.extra <= 0 && refs.held_for_io == 0 && refs.large == 0;
+        });
+  });
+  return are_all;
 }
 
 void drain_this_core() {

@@ -20,11 +20,14 @@ class LiveProcess final : public x86::ahead::Process {
     // For a proof on the loop, which is refused whatever the program could make it wait for. Without this,
     // any call may wait for ever.
     Userfault* on_loop = nullptr;
+
+    uint64_t rip = 0;  // Proofs from one place in the code mostly read the same pages.
   };
 
   LiveProcess(pid_t process, pid_t thread) : thread_(thread), mappings_(process) {}
 
   void begin(const Setting& setting);
+  void end() { batches_.clear(); }
 
   // On the loop, while the thread still sleeps after a proof elsewhere. Proofs on the loop can then use the
   // mappings that it did, for as long as those stay the same.
@@ -43,9 +46,19 @@ class LiveProcess final : public x86::ahead::Process {
     x86::ahead::Region region;
   };
 
+  // Pages that were read together.
+  struct Batch {
+    std::vector<uint64_t> addresses;  // in order
+    std::unique_ptr<char[]> bytes;
+    std::vector<bool> is_read;
+  };
+
   void list_mappings();
   x86::ahead::Region listed_region(uint64_t address);
   x86::ahead::Region known_region(uint64_t address);
+  x86::ahead::Region checked_region(uint64_t address) const;
+  bool is_private(uint64_t address);
+  bool read_on_loop(uint64_t address, char* out);
 
   const pid_t thread_;
   ProcessMappings mappings_;
@@ -53,11 +66,14 @@ class LiveProcess final : public x86::ahead::Process {
   absl::flat_hash_map<uint64_t, Known> known_;  // private mappings, by their starts
 
   absl::flat_hash_set<uint64_t> lately_;  // an address in each mapping that proofs have used
+  absl::flat_hash_map<uint64_t, std::vector<uint64_t>> pages_read_;  // by the last proof from each rip
 
   // Of the present proof.
   Setting setting_;
   bool refused_ = false;
   std::vector<x86::ahead::Region> checked_, listed_, used_;
+  std::vector<uint64_t> likely_pages_;
+  std::vector<Batch> batches_;
 };
 
 }  // namespace keyspan::pager

@@ -1,63 +1,176 @@
 #include "pager/remote_exec/remote_execs.h"
 
-#include <elf.h>
-#include <sys/ptrace.h>
-#include <sys/uio.h>
+#include <sys/signalfd.h>
 
 #include <algorithm>
 #include <csignal>
 
-#include "os/ptrace.h"
-#include "programs/proc.h"
-#include "x86/saved_vectors.h"
-
 namespace keyspan::pager {
 namespace {
 
-using Saved = user_regs_struct;
-
-constexpr std::array kGeneral = {&Saved::rax, &Saved::rcx, &Saved::rdx, &Saved::rbx, &Saved::rsp, &Saved::rbp,
-                                 &Saved::rsi, &Saved::rdi, &Saved::r8,  &Saved::r9,  &Saved::r10, &Saved::r11,
-                                 &Saved::r12, &Saved::r13, &Saved::r14, &Saved::r15};
+constexpr size_t kMostVisitors = 256;
 
 // After this, a killed thread's remote execution can no longer run, even by a slower clock.
 constexpr Duration kLongestDeath = pages::kLongestExecution + 100ms;
 
-// Only SIGKILL ends a ptrace stop, so a thread that is held for longer is checked for other fatal signals.
-constexpr Duration kLongHold = 100ms;
-
 constexpr uint64_t kLateInARow = 3;
 constexpr Duration kLatenessMemory = 1min;
 
-constexpr uint64_t k64BitCode = 0x33;
-constexpr uint64_t kSingleStepFlag = 1 << 8;
-constexpr uint64_t kResumeFlag = 1 << 16;  // set by the fault, for the instruction that is now done
-constexpr uint64_t kAlignmentCheckFlag = 1 << 18;
+// An escort is started for a thread that keeps visiting. Each longer gap halves the streak.
+constexpr Duration kGapInStreak = 25ms;
+constexpr unsigned kStreakForEscort = 4;
+constexpr unsigned kLongestStreak = 32;
 
-// If the held thread has a fatal signal pending, blocks all others, so that no handler can save it.
-bool doom(pid_t thread) {
-  const uint64_t fatal = programs::proc::due_signals(thread).fatal;
-  const uint64_t others = ~fatal;
-  return fatal != 0 && ptrace(PTRACE_SETSIGMASK, thread, sizeof(others), &others) == 0;
+// Signals can make a thread fault again before its escort has asked it to stop.
+constexpr unsigned kRepeatsBeforeStop = 3;
+
+os::Fd watch_children() {
+  std::signal(SIGCHLD, SIG_DFL);  // if it were ignored, stops would not raise it
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGCHLD);
+  return os::Fd(os::must(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK), "cannot watch SIGCHLD"));
 }
 
 }  // namespace
 
-RemoteExecs::RemoteExecs(Wiring& wiring, Spaces& spaces, std::function<void(uint32_t, bool)> on_end)
+RemoteExecs::RemoteExecs(Wiring& wiring, Spaces& spaces, OnDeclined on_declined, OnEnd on_end)
     : wiring_(wiring),
       spaces_(spaces),
+      on_declined_(std::move(on_declined)),
       on_end_(std::move(on_end)),
-      stops_(wiring.loop, std::bind_front(&RemoteExecs::on_stop, this),
-             std::bind_front(&RemoteExecs::on_killed, this)) {}
+      visits_(
+          rehearsals_, [](absl::FunctionRef<void()> wake) { wake(); },
+          std::bind_front(&RemoteExecs::on_report, this)),
+      escorts_(wiring.loop, rehearsals_, std::bind_front(&RemoteExecs::on_report, this)),
+      signals_(watch_children()),
+      watch_(wiring.loop.watch(signals_.get(), EPOLLIN, [this](uint32_t) { on_child_signal(); })) {}
 
-bool RemoteExecs::begin(const pages::Fault& fault, HostThread host, Space& space, const Mapping& mapping,
+void RemoteExecs::begin(const pages::Fault& fault, HostThread host, Space& space, const Mapping& mapping,
                         uint64_t address, const FileId& file) {
-  if (execs_.contains(fault.thread)) return false;
-  std::optional<CodeReader::Reading> code = code_.read(space, host, mapping, address);
-  if (!code || (fault.must_be_brief && x86::has_loop(code->translation->program))) return false;
-  if (!stops_.stop(host.thread, code->has_siblings)) return false;
-  execs_[fault.thread] = {fault, host, space.id(), address, std::move(*code), file, ++last_number_};
-  return true;
+  if (execs_.contains(fault.thread)) return on_declined_(fault, false);
+  Visitor& visitor = visitor_of(space, host);
+  const Visit visit{fault, visitor.access, address, file, mapping.read_only};
+  const std::optional<int> escort = choose_escort(visitor, fault);
+  execs_[fault.thread] = {visit, space.id(), ++last_number_, escort};
+  escort ? escorts_.begin(*escort, visit) : begin_here(visit);
+}
+
+RemoteExecs::Visitor& RemoteExecs::visitor_of(Space& space, HostThread host) {
+  const std::pair key(space.id(), host.thread);
+  if (visitors_.size() >= kMostVisitors && !visitors_.contains(key)) visitors_.erase(visitors_.begin());
+  Visitor& visitor = visitors_[key];
+  if (visitor.access == nullptr)
+    visitor.access = std::make_shared<ThreadAccess>(host, space.userfault().bounded());
+  visitor.is_used = true;
+  return visitor;
+}
+
+std::optional<int> RemoteExecs::choose_escort(Visitor& visitor, const pages::Fault& fault) {
+  const Time now = wiring_.now();
+  const bool is_soon = now - std::exchange(visitor.visited, now) < kGapInStreak;
+  visitor.streak = is_soon ? std::min(visitor.streak + 1, kLongestStreak) : visitor.streak / 2;
+  if (visitor.streak < kStreakForEscort || fault.may_be_in_vain) return std::nullopt;
+  return escorts_.find(visitor.access->host.thread);
+}
+
+void RemoteExecs::begin_here(const Visit& visit) {
+  if (!std::exchange(is_watching_, true)) watch_.set_events(EPOLLIN);
+  visits_.begin(visit);
+}
+
+// Escorts' threads raise the signal too, and need not wake the loop.
+void RemoteExecs::on_child_signal() {
+  signalfd_siginfo unused{};
+  std::ignore = read(signals_.get(), &unused, sizeof(unused));
+  if (visits_.stops().poll() || visits_.stops().is_tracing()) return;
+  is_watching_ = false;
+  watch_.set_events(0);
+}
+
+bool RemoteExecs::stores_soon(uint32_t thread, HostThread host, Space& space, uint64_t address) {
+  return !execs_.contains(thread) && visits_.code().stores_soon(*visitor_of(space, host).access, address);
+}
+
+void RemoteExecs::on_report(VisitReport report) {
+  if (auto* execution = std::get_if<pages::RemoteExecution>(&report.news)) {
+    send(execs_.at(report.thread), std::move(*execution));
+  } else if (const auto* ended = std::get_if<VisitReport::Ended>(&report.news)) {
+    on_ended(report.thread, ended->needs_page);
+  } else if (const auto* declined = std::get_if<VisitReport::Declined>(&report.news)) {
+    on_declined(report.thread, declined->was_hindered);
+  } else {
+    Time& killed_at = execs_.at(report.thread).killed_at;
+    killed_at = std::min(killed_at, wiring_.now());
+    wiring_.cache->cancel_remote_exec(report.thread);
+  }
+}
+
+void RemoteExecs::send(RemoteExec& exec, pages::RemoteExecution execution) {
+  if (exec.is_cancelled) return;
+  exec.sent = wiring_.now();
+  if (spaces_.find(exec.space) != nullptr && execution.stores()) {
+    exec.undo = spaces_.owner(exec.space).undo;
+    wiring_.caller->begin_work(*exec.undo);
+  }
+  wiring_.cache->exec_remotely(pages::Fault(exec.visit.fault), std::move(execution));
+}
+
+// An escort may have met the loop in the address space, and taken it for a sibling. So a thread that it
+// declines is woken, and the loop serves its next fault.
+void RemoteExecs::on_declined(uint32_t thread, bool was_hindered) {
+  const RemoteExec exec = std::move(execs_.extract(thread).mapped());
+  if (const auto visitor = visitors_.find(std::pair(exec.space, exec.visit.access->host.thread));
+      visitor != visitors_.end())
+    visitor->second.streak = 0;
+  if (exec.is_cancelled) return;
+  if (!exec.escort) return on_declined_(exec.visit.fault, was_hindered);
+  on_end_(thread, false);
+  if (Space* space = spaces_.find(exec.space))
+    space->userfault().wake(exec.visit.page_address, pages::kPageSize);
+}
+
+void RemoteExecs::on_ended(uint32_t thread, bool needs_page) {
+  const RemoteExec exec = std::move(execs_.extract(thread).mapped());
+  if (exec.undo) wiring_.caller->end_work(*exec.undo);
+  if (!exec.is_cancelled) on_end_(thread, needs_page);
+}
+
+void RemoteExecs::let_go(const RemoteExec& exec, const std::optional<x86::Registers>& result,
+                         bool needs_page) {
+  const uint32_t thread = exec.visit.fault.thread;
+  exec.escort ? escorts_.finish(*exec.escort, thread, result, needs_page)
+              : visits_.finish(thread, result, needs_page);
+}
+
+void RemoteExecs::finish(const pages::Fault& fault, const std::optional<x86::Registers>& registers) {
+  const auto found = execs_.find(fault.thread);
+  if (found == execs_.end()) return;
+  const RemoteExec& exec = found->second;
+  if (registers) late_.erase(fault.thread);
+  // Over a slow path, the next remote execution would be late too. But one stall makes all nodes' late at
+  // once, and if all then fetched the page, it would visit each in turn.
+  const Time now = wiring_.now();
+  if (registers || exec.sent >= now - pages::kLongestExecution / 2) return let_go(exec, registers, false);
+  Lateness& late = late_[fault.thread];
+  late = {late.in_a_row + 1, now};
+  let_go(exec, std::nullopt, late.in_a_row >= kLateInARow);
+}
+
+// An escort reports a visit's end before the thread can fault again, but the loop may not have read that yet.
+void RemoteExecs::cancel(const pages::Fault& fault) {
+  const uint32_t thread = fault.thread;
+  auto found = execs_.find(thread);
+  if (found != execs_.end() && found->second.escort) {
+    escorts_.take_end(thread);
+    found = execs_.find(thread);
+  }
+  if (found == execs_.end() || found->second.sent != kNever || found->second.is_cancelled) return;
+  RemoteExec& exec = found->second;
+  if (exec.escort && exec.visit.fault.cookie == fault.cookie && ++exec.repeats <= kRepeatsBeforeStop) return;
+  exec.is_cancelled = true;
+  let_go(exec, std::nullopt, true);
+  on_end_(thread, true);
 }
 
 bool RemoteExecs::is_free(const Waiter& waiter) const {
@@ -76,139 +189,32 @@ bool RemoteExecs::has_work() const {
 }
 
 bool RemoteExecs::poll() {
-  if (!has_work()) return false;
+  const bool has_ended = visits_.poll();
+  if (!has_work()) return has_ended;
   for (Waiter& waiter : std::exchange(waiters_, {}))
     is_free(waiter) ? waiter.done() : waiters_.push_back(std::move(waiter));
   return true;
 }
 
-RemoteExecs::RemoteExec& RemoteExecs::exec_of(pid_t host_thread) {
-  return std::ranges::find(execs_, host_thread, [](const auto& entry) { return entry.second.host.thread; })
-      ->second;
-}
-
-void RemoteExecs::on_stop(pid_t host_thread, bool held) {
-  RemoteExec& exec = exec_of(host_thread);
-  if (!held || ptrace(PTRACE_GETREGS, host_thread, 0, &exec.registers) != 0)
-    return let_go(exec.fault.thread, false);
-  // A signal may have taken the thread elsewhere just before it was stopped.
-  if (static_cast<int64_t>(exec.registers.orig_rax) >= 0 || exec.registers.rip != exec.code.rip) {
-    os::restart_interrupted_call(host_thread);
-    return let_go(exec.fault.thread, false);
-  }
-  // The fault may have named a thread that never made it, or one that has since run a set-user-ID program.
-  if (!code_.maps_page(exec.space, exec.host, exec.page_address, exec.file, exec.fault.page))
-    return let_go(exec.fault.thread, !exec.fault.may_be_in_vain || !code_.was_hindered());
-  std::optional<pages::RemoteExecution> execution = pack(exec);
-  if (!execution) return let_go(exec.fault.thread, true);
-  exec.sent = wiring_.now();
-  if (spaces_.find(exec.space) != nullptr && x86::stores(execution->program)) {
-    exec.undo = spaces_.owner(exec.space).undo;
-    wiring_.caller->begin_work(*exec.undo);
-  }
-  wiring_.cache->exec_remotely(exec.fault, std::move(*execution));
-}
-
-void RemoteExecs::on_killed(pid_t host_thread) {
-  RemoteExec& exec = exec_of(host_thread);
-  exec.killed_at = std::min(exec.killed_at, wiring_.now());
-  wiring_.cache->cancel_remote_exec(exec.fault.thread);
-}
-
-std::optional<pages::RemoteExecution> RemoteExecs::pack(RemoteExec& exec) {
-  const Saved& saved = exec.registers;
-  if (saved.cs != k64BitCode || (saved.eflags & (kSingleStepFlag | kAlignmentCheckFlag)) != 0)
-    return std::nullopt;
-  const auto& [program, vectors, fixed_loads, fences] = *exec.code.translation;
-  x86::Registers registers{.flags = saved.eflags & ~kResumeFlag, .rip = saved.rip};
-  for (size_t i = 0; i < kGeneral.size(); ++i) registers.general[i] = saved.*kGeneral[i];
-  if (!x86::place_in_page(program.front(), registers, exec.page_address)) return std::nullopt;
-
-  if (!vectors.empty()) {
-    exec.vector_area.resize(x86::SavedVectors::size());
-    iovec area{exec.vector_area.data(), exec.vector_area.size()};
-    if (ptrace(PTRACE_GETREGSET, exec.host.thread, NT_X86_XSTATE, &area) != 0) return std::nullopt;
-    for (uint8_t number : vectors)
-      registers.vectors.push_back(x86::SavedVectors(exec.vector_area).get(number));
-    registers.mxcsr = x86::SavedVectors(exec.vector_area).mxcsr();
-    if (!x86::well_formed(program, registers)) return std::nullopt;  // floating point may trap
-  }
-  pages::RemoteExecution execution{program, std::move(registers), exec.page_address};
-  const Time before = wiring_.now();
-  Space* space = spaces_.find(exec.space);
-  if (space != nullptr && code_.add_own_words(*space, exec.host, exec.code, execution))
-    execution.variables_read = before;
-  return execution;
-}
-
-// These calls fail only for a thread that has been killed.
-void RemoteExecs::unpack(RemoteExec& exec, const x86::Registers& registers) {
-  Saved& saved = exec.registers;
-  for (size_t i = 0; i < kGeneral.size(); ++i) saved.*kGeneral[i] = registers.general[i];
-  saved.eflags = registers.flags;
-  saved.rip = registers.rip;
-  ptrace(PTRACE_SETREGS, exec.host.thread, 0, &saved);
-
-  const std::vector<uint8_t>& vectors = exec.code.translation->vectors;
-  if (vectors.empty()) return;
-  x86::SavedVectors saved_vectors(exec.vector_area);
-  for (size_t i = 0; i < vectors.size(); ++i) saved_vectors.set(vectors[i], registers.vectors.at(i));
-  saved_vectors.set_mxcsr(registers.mxcsr);
-  iovec area{exec.vector_area.data(), exec.vector_area.size()};
-  ptrace(PTRACE_SETREGSET, exec.host.thread, NT_X86_XSTATE, &area);
-}
-
-void RemoteExecs::finish(const pages::Fault& fault, const std::optional<x86::Registers>& registers) {
-  const auto found = execs_.find(fault.thread);
-  if (found == execs_.end()) return;
-  if (registers && found->second.killed_at == kNever) unpack(found->second, *registers);
-  // Over a slow path, the next remote execution would be late too. But one stall makes all nodes' late at
-  // once, and if all then fetched the page, it would visit each in turn.
-  const Time now = wiring_.now();
-  if (registers) late_.erase(fault.thread);
-  if (registers || found->second.sent >= now - pages::kLongestExecution / 2)
-    return let_go(fault.thread, false);
-  Lateness& late = late_[fault.thread];
-  late = {late.in_a_row + 1, now};
-  let_go(fault.thread, late.in_a_row >= kLateInARow);
-}
-
-void RemoteExecs::cancel(uint32_t thread) {
-  const auto found = execs_.find(thread);
-  if (found != execs_.end() && found->second.sent == kNever) let_go(thread, true);
-}
-
-void RemoteExecs::let_go(uint32_t thread, bool needs_page) {
-  const RemoteExec exec = std::move(execs_.extract(thread).mapped());
-  stops_.release(exec.host.thread);
-  if (exec.undo) wiring_.caller->end_work(*exec.undo);
-  on_end_(thread, needs_page);
-}
-
 void RemoteExecs::sweep() {
-  code_.sweep();
+  absl::erase_if(visitors_, [](auto& entry) { return !std::exchange(entry.second.is_used, false); });
   absl::erase_if(late_,
                  [&](const auto& entry) { return entry.second.last < wiring_.now() - kLatenessMemory; });
-  std::vector<uint32_t> doomed;
-  std::vector<uint32_t> gone;
+  // A killed thread need not wait for a shard that is slow to answer.
   for (auto& [thread, exec] : execs_) {
-    if (exec.killed_at < wiring_.now() - kLongestDeath) stops_.release(std::exchange(exec.host, {}).thread);
-    // A sibling could give the signal a handler. One that runs exec changes its id, and so never reports.
-    if (exec.code.has_siblings) {
-      if (exec.sent == kNever && tgkill(exec.host.process, exec.host.thread, 0) != 0) gone.push_back(thread);
-    } else if (exec.killed_at == kNever && exec.sent < wiring_.now() - kLongHold && doom(exec.host.thread)) {
-      exec.killed_at = wiring_.now();
-      doomed.push_back(thread);
-    }
+    if (exec.killed_at >= wiring_.now() - kLongestDeath) continue;
+    exec.killed_at = kNever;
+    exec.escort ? escorts_.let_die(*exec.escort, thread) : visits_.let_die(thread);
   }
-  for (const uint32_t thread : gone) let_go(thread, false);
-  for (const uint32_t thread : doomed) wiring_.cache->cancel_remote_exec(thread);
+  visits_.sweep();
 }
 
 void RemoteExecs::end() {
-  for (const auto& [thread, exec] : std::exchange(execs_, {})) stops_.release(exec.host.thread);
+  escorts_.end();
+  visits_.end();
+  execs_.clear();
   waiters_.clear();
-  code_.end();
+  visitors_.clear();
 }
 
 }  // namespace keyspan::pager

@@ -1,30 +1,29 @@
 #pragma once
 
-#include <sys/user.h>
-
 #include "pager/address_spaces/spaces.h"
-#include "pager/remote_exec/code_reader.h"
-#include "pager/remote_exec/thread_stops.h"
+#include "pager/remote_exec/escorts.h"
+#include "pager/remote_exec/visits.h"
 #include "pager/wiring.h"
 
 namespace keyspan::pager {
 
-// Sends faulting threads to pinned pages: stops a thread, has its next instructions run at the page's shard,
-// and lets it go on after them. It runs nothing itself meanwhile, not even a signal handler, so they take
-// effect exactly once.
+// The loop's side of visits to pinned pages: has a faulting thread held, by the loop or by an escort, and
+// passes its execution to the cache and the result back. Every thread of the agent must block SIGCHLD.
 class RemoteExecs {
  public:
-  // `on_end` hears of each thread that is let go. If it `needs_page`, it will fault again and cannot execute
-  // remotely.
-  RemoteExecs(Wiring& wiring, Spaces& spaces, std::function<void(uint32_t thread, bool needs_page)> on_end);
+  // One of these answers each begin(). See VisitReport.
+  using OnDeclined = std::function<void(const pages::Fault& fault, bool was_hindered)>;
+  using OnEnd = std::function<void(uint32_t thread, bool needs_page)>;
 
-  // False if the thread cannot execute remotely, and then it has not been touched. `address` is the page's.
-  bool begin(const pages::Fault& fault, HostThread host, Space& space, const Mapping& mapping,
+  RemoteExecs(Wiring& wiring, Spaces& spaces, OnDeclined on_declined, OnEnd on_end);
+
+  // `address` is the page's.
+  void begin(const pages::Fault& fault, HostThread host, Space& space, const Mapping& mapping,
              uint64_t address, const FileId& file);
   void finish(const pages::Fault& fault, const std::optional<x86::Registers>& registers);
 
   // The thread has faulted again. If it was meant to stop, the kernel is making the access and it will not.
-  void cancel(uint32_t thread);
+  void cancel(const pages::Fault& fault);
 
   // An execution does not see a sibling's munmap or mprotect. So those calls wait here for the executions
   // that began before them. poll() calls `done`, unless there are none.
@@ -32,26 +31,31 @@ class RemoteExecs {
   bool has_work() const;
   bool poll();
 
-  CodeReader& code() { return code_; }
+  // See CodeReader.
+  bool stores_soon(uint32_t thread, HostThread host, Space& space, uint64_t address);
 
-  // Lets killed threads die if their shards are slow to answer.
   void sweep();
   void end();
 
  private:
   struct RemoteExec {
-    pages::Fault fault;
-    HostThread host;  // zeros once it has been left to die
+    Visit visit;
     AddressSpaceId space{};
-    uint64_t page_address = 0;
-    CodeReader::Reading code;
-    FileId file;
     uint64_t number = 0;
+    std::optional<int> escort;  // by its core
     Time sent = kNever;
+    Time killed_at = kNever;             // until it is left to die
     std::optional<sysv::UndoList> undo;  // that must not be applied before its stores
-    Time killed_at = kNever;
-    user_regs_struct registers{};
-    std::vector<uint8_t> vector_area;  // only if the code uses vectors
+    unsigned repeats = 0;                // of its fault
+    bool is_cancelled = false;           // and its escort has yet to let it go
+  };
+
+  // A thread that has lately been looked at.
+  struct Visitor {
+    std::shared_ptr<ThreadAccess> access;
+    bool is_used = false;  // since the last sweep
+    Time visited;
+    unsigned streak = 0;  // of visits in quick succession
   };
 
   struct Lateness {
@@ -65,21 +69,30 @@ class RemoteExecs {
     std::function<void()> done;
   };
 
+  Visitor& visitor_of(Space& space, HostThread host);
+  std::optional<int> choose_escort(Visitor& visitor, const pages::Fault& fault);
+  void begin_here(const Visit& visit);
+  void let_go(const RemoteExec& exec, const std::optional<x86::Registers>& result, bool needs_page);
+  void on_report(VisitReport report);
+  void send(RemoteExec& exec, pages::RemoteExecution execution);
+  void on_declined(uint32_t thread, bool was_hindered);
+  void on_ended(uint32_t thread, bool needs_page);
+  void on_child_signal();
   bool is_free(const Waiter& waiter) const;
-  RemoteExec& exec_of(pid_t host_thread);
-  void on_stop(pid_t host_thread, bool held);
-  void on_killed(pid_t host_thread);
-  std::optional<pages::RemoteExecution> pack(RemoteExec& exec);
-  static void unpack(RemoteExec& exec, const x86::Registers& registers);
-  void let_go(uint32_t thread, bool needs_page);
 
   Wiring& wiring_;
   Spaces& spaces_;
-  std::function<void(uint32_t, bool)> on_end_;
-  CodeReader code_;
-  ThreadStops stops_;
+  OnDeclined on_declined_;
+  OnEnd on_end_;
+  std::shared_ptr<Rehearsals> rehearsals_ = std::make_shared<Rehearsals>();
+  Visits visits_;  // that have no escort
+  Escorts escorts_;
+  os::Fd signals_;
+  os::EventLoop::Watch watch_;
+  bool is_watching_ = true;
   absl::flat_hash_map<uint32_t, RemoteExec> execs_;  // by Fault::thread
   absl::flat_hash_map<uint32_t, Lateness> late_;     // the same
+  absl::flat_hash_map<std::pair<AddressSpaceId, pid_t>, Visitor> visitors_;
   uint64_t last_number_ = 0;
   std::vector<Waiter> waiters_;
 };

@@ -1,25 +1,17 @@
 #include "pager/remote_exec/thread_stops.h"
 
 #include <sys/ptrace.h>
-#include <sys/signalfd.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <csignal>
 
 #include "os/ptrace.h"
-#include "pager/remote_exec/seize.h"
+#include "os/seize.h"
 #include "programs/proc.h"
 
 namespace keyspan::pager {
 namespace {
-
-os::Fd watch_children() {
-  std::signal(SIGCHLD, SIG_DFL);  // if it were ignored, stops would not raise it
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGCHLD);
-  return os::Fd(os::must(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK), "cannot watch SIGCHLD"));
-}
 
 int event_of(int status) { return status >> 16; }
 
@@ -46,16 +38,15 @@ void detach_unused(pid_t thread, int status) {
 
 }  // namespace
 
-ThreadStops::ThreadStops(os::EventLoop& loop, std::function<void(pid_t, bool)> on_stop,
+ThreadStops::ThreadStops(Waker wake, std::function<void(pid_t, bool)> on_stop,
                          std::function<void(pid_t)> on_killed)
-    : on_stop_(std::move(on_stop)),
-      on_killed_(std::move(on_killed)),
-      signals_(watch_children()),
-      watch_(loop.watch(signals_.get(), EPOLLIN, [this](uint32_t) { on_signal(); })) {}
+    : wake_(std::move(wake)), on_stop_(std::move(on_stop)), on_killed_(std::move(on_killed)) {}
 
 bool ThreadStops::stop(pid_t thread, bool has_siblings) {
-  if (!(has_siblings ? !could_steal_a_signal(thread) && seize_promptly(thread) : seize(thread))) return false;
-  ptrace(PTRACE_INTERRUPT, thread, 0, 0);
+  if (has_siblings ? could_steal_a_signal(thread) || !os::seize_promptly(thread, PTRACE_O_TRACEEXIT)
+                   : ptrace(PTRACE_SEIZE, thread, 0, PTRACE_O_TRACEEXIT) != 0)
+    return false;
+  wake_([thread] { ptrace(PTRACE_INTERRUPT, thread, 0, 0); });
   threads_[thread] = State::Stopping;
   return true;
 }
@@ -63,16 +54,26 @@ bool ThreadStops::stop(pid_t thread, bool has_siblings) {
 // A thread that is not stopped just now cannot be detached, and is when it next stops.
 void ThreadStops::release(pid_t thread) {
   const auto entry = threads_.extract(thread);
-  if (!entry.empty() && entry.mapped() != State::Stopping) ptrace(PTRACE_DETACH, thread, 0, 0);
+  if (entry.empty()) return;
+  bool is_detached = false;
+  if (entry.mapped() != State::Stopping)
+    wake_([&] { is_detached = ptrace(PTRACE_DETACH, thread, 0, 0) == 0; });
+  may_have_strays_ |= !is_detached;
+}
+
+bool ThreadStops::is_stopping() const {
+  return std::ranges::any_of(threads_, [](const auto& entry) { return entry.second == State::Stopping; });
 }
 
 // The agent's own children raise no SIGCHLD, so this wait does not see them.
-void ThreadStops::on_signal() {
-  signalfd_siginfo unused{};
-  std::ignore = read(signals_.get(), &unused, sizeof(unused));
-  int status = 0;
-  for (pid_t thread = 0; (thread = waitpid(-1, &status, WNOHANG | __WNOTHREAD)) > 0;)
+bool ThreadStops::poll() {
+  for (bool has_found = false;; has_found = true) {
+    int status = 0;
+    const pid_t thread = waitpid(-1, &status, WNOHANG | __WNOTHREAD);
+    if (thread < 0) may_have_strays_ = false;
+    if (thread <= 0) return has_found;
     on_status(thread, status);
+  }
 }
 
 void ThreadStops::on_status(pid_t thread, int status) {
@@ -85,8 +86,9 @@ void ThreadStops::on_status(pid_t thread, int status) {
     on_stop_(thread, true);
   } else {
     threads_.erase(entry);
-    detach_unused(thread, status);
+    may_have_strays_ = true;  // if it is killed just now
     on_stop_(thread, false);
+    detach_unused(thread, status);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "programs/proc.h"
 
@@ -15,8 +16,15 @@ constexpr uint64_t kNetwork = 1;
 
 os::Fd own(int descriptor) { return os::Fd(std::max(-1, descriptor)); }
 
+// Linux can refuse a structure whose padding is not zero, and `{}` need not clear that.
 template <class Info>
-Info describe(int descriptor, Info info = {}) {
+Info describe(int descriptor, uint32_t* first_map = nullptr) {
+  Info info;
+  std::memset(&info, 0, sizeof(info));
+  if constexpr (std::is_same_v<Info, bpf_prog_info>) {
+    info.nr_map_ids = first_map != nullptr ? 1 : 0;
+    info.map_ids = reinterpret_cast<uintptr_t>(first_map);
+  }
   uint32_t size = sizeof(info);
   os::must(bpf_obj_get_info_by_fd(descriptor, &info, &size), "ask about a BPF program");
   return info;
@@ -48,8 +56,7 @@ std::optional<CallHook> CallHook::open(uint32_t link_id, int program) {
   hook.program_ = own(bpf_prog_get_fd_by_id(link.prog_id));
   if (!hook.program_) return std::nullopt;
   uint32_t map_id = 0;
-  const auto theirs = describe(
-      hook.program_.get(), bpf_prog_info{.nr_map_ids = 1, .map_ids = reinterpret_cast<uintptr_t>(&map_id)});
+  const auto theirs = describe<bpf_prog_info>(hook.program_.get(), &map_id);
   if (!std::ranges::equal(theirs.tag, describe<bpf_prog_info>(program).tag)) return std::nullopt;
   hook.marks_ = own(bpf_map_get_fd_by_id(map_id));
   return hook;

@@ -2,12 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <condition_variable>
 #include <csignal>
 #include <map>
 #include <mutex>
 #include <optional>
 #include <thread>
+#include <vector>
 
 #include "base/time.h"
 #include "bpf/object.h"
@@ -35,9 +37,14 @@ constexpr Duration kWaryLook = 2ms;
 
 class Watcher {
  public:
-  void note(int memfd) {
+  void add(int memfd) {
     const std::lock_guard lock(mutex_);
-    memfd_ = memfd;
+    memfds_.push_back(memfd);
+  }
+
+  void remove(int memfd) {
+    const std::lock_guard lock(mutex_);
+    memfds_.erase(std::ranges::find(memfds_, memfd));
   }
 
  private:
@@ -52,7 +59,7 @@ class Watcher {
     for (Duration gap = kLookEvery; !nap.wait_for(lock, stop, gap, [&] { return stop.stop_requested(); });
          gap = next_gap()) {
       const pid_t holder = find_holder();
-      if (holder == 0 || holder == getpid()) continue;
+      if (holder == 0) continue;
       lock.unlock();
       blame(holder, gap);
       lock.lock();
@@ -84,17 +91,19 @@ class Watcher {
   }
 
   pid_t find_holder() {
-    if (memfd_ < 0) return 0;
-    call_->fd = memfd_;
-    bpf::Object::run(program_);
-    return call_->holder;
+    for (const int memfd : memfds_) {
+      call_->fd = memfd;
+      bpf::Object::run(program_);
+      if (call_->holder != 0 && call_->holder != getpid()) return call_->holder;
+    }
+    return 0;
   }
 
   const bpf::Object object_{lock_watch};
   LockHolderCall* const call_ = object_.map_call<LockHolderCall>();
   const int program_ = object_.program("find_holder");
   std::mutex mutex_;
-  int memfd_ = -1;  // while the agent needs no lock
+  std::vector<int> memfds_;  // whose locks the agent needs, once for each thread
   std::map<uid_t, Delay> delays_;
   pid_t last_killed_ = 0;
   std::optional<Instant> last_kill_;
@@ -110,7 +119,7 @@ Watcher& watcher() {
 }  // namespace
 
 void LockWatch::prepare() { watcher(); }
-LockWatch::LockWatch(int memfd) { watcher().note(memfd); }
-LockWatch::~LockWatch() { watcher().note(-1); }
+LockWatch::LockWatch(int memfd) : memfd_(memfd) { watcher().add(memfd); }
+LockWatch::~LockWatch() { watcher().remove(memfd_); }
 
 }  // namespace keyspan::pager

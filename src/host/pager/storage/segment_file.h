@@ -14,6 +14,16 @@
 
 namespace keyspan::pager {
 
+// The threads that all of a node's files share.
+struct FileWorkers {
+  FileWorkers(os::EventLoop& loop, size_t threads)
+      : fillers(loop, threads), emptiers(loop, threads), puncher(loop, std::min<size_t>(threads, 1)) {}
+
+  os::Workers fillers;
+  os::Workers emptiers;
+  os::Workers puncher;  // of files that crowds map, so that no save queues behind such a punch
+};
+
 // The memfd that holds this node's pages of one segment. That a page is present in it means nothing: only the
 // cache knows which are valid. Failures throw std::system_error.
 //
@@ -21,8 +31,7 @@ namespace keyspan::pager {
 // could observe, but mapping a page into a program takes a call of await() first.
 class SegmentFile {
  public:
-  SegmentFile(uint32_t key, uint64_t page_count, os::Workers* fillers = nullptr,
-              os::Workers* emptiers = nullptr);
+  SegmentFile(uint32_t key, uint64_t page_count, FileWorkers* workers = nullptr);
 
   // A descriptor for a program to map.
   os::Fd open(bool writable) const;
@@ -42,8 +51,13 @@ class SegmentFile {
   // Absent pages become zeros.
   void allocate(pages::PageRange range);
 
-  // See Memory::leave_later.
-  std::shared_ptr<pages::Background> leave_later(const pages::Leaving& leaving, const Block& out);
+  // See Memory::leave_later. The file is mapped by so many `processes`.
+  std::shared_ptr<pages::Background> leave_later(const pages::Leaving& leaving, const Block& out,
+                                                 size_t processes = 1);
+
+  // A function for any thread, even after close(), which copies protected pages of the extent at `first`. It
+  // returns false if one of them may be held for I/O, or cannot be read.
+  std::function<bool(char* out)> reading(pages::PageIndex first, const pages::PageSet& pages) const;
 
   // Has `closer` copy the written pages, whatever the loop's load. For a file that nobody changes any more.
   std::shared_ptr<pages::Background> salvage(const pages::Leaving& leaving, const Block& out,
@@ -57,8 +71,8 @@ class SegmentFile {
   bool is_ready(pages::PageRange range) const;  // whether await() would return at once
   void await_all() const { await({0, page_count_}); }
 
-  // Waits for the jobs that the last call saw too. A program may be holding the file's lock against them.
-  void await_overdue();
+  // Repeats the jobs that have failed, and so reports their errors.
+  void sweep();
 
   // Discards the pages, which unmaps them from every process.
   void punch(pages::PageRange range);
@@ -73,6 +87,7 @@ class SegmentFile {
   // until put_back() finds it free, and must not be mapped or copied meanwhile.
   bool unmap(pages::PageRange range);
   bool stashed(pages::PageRange range) const;
+  uint64_t unmaps() const { return unmaps_; }  // how often that has begun
   bool has_stash() const { return !stashes_.empty(); }
   void put_back(pages::PageRange forced = {});
 
@@ -84,15 +99,15 @@ class SegmentFile {
   struct Job;
   using Work = std::function<pages::PageSet(Inode&)>;  // returns the destroyed pages that it read
 
-  bool is_worth_a_job(const os::Workers* workers, uint64_t pages);
+  bool is_worth_a_job(const os::Workers& workers, uint64_t pages);
   std::shared_ptr<Job> start(os::Workers& workers, pages::PageRange range, Work work);
   void fill(pages::PageRange range, const Bytes& data);
 
   std::shared_ptr<Inode> inode_;
   FileId id_;
   uint64_t page_count_;
-  os::Workers* fillers_;
-  os::Workers* emptiers_;
+  uint64_t unmaps_ = 0;
+  FileWorkers* workers_;
   std::vector<std::shared_ptr<Job>> jobs_;  // some may have finished
   std::vector<Stash> stashes_;
 };

@@ -34,8 +34,8 @@ TEST(SegmentFile, UnmappingKeepsEveryByte) {
 TEST(SegmentFile, BackgroundJobsTakeEffectInOrder) {
   constexpr uint64_t kPages = 1024;
   os::EventLoop loop;
-  os::Workers workers(loop, 2);
-  SegmentFile file(1, kPages, &workers, &workers);
+  FileWorkers workers(loop, 3);
+  SegmentFile file(1, kPages, &workers);
   std::string truth(kPages * kPageSize, 0);
   std::vector<std::tuple<std::shared_ptr<pages::Background>, Block, std::string>> copies;
   std::mt19937 random(1);
@@ -59,7 +59,7 @@ TEST(SegmentFile, BackgroundJobsTakeEffectInOrder) {
       case 3: {
         const pages::PageSet pages = pages::PageSet::span(0, count);
         const auto out = std::make_shared<char[]>(bytes.size());
-        if (const auto job = file.leave_later({1, range.first, pages, pages}, out)) {
+        if (const auto job = file.leave_later({1, range.first, pages, pages}, out, random() % 64)) {
           copies.emplace_back(job, out, truth.substr(offset, bytes.size()));
           truth.replace(offset, bytes.size(), bytes);
         }

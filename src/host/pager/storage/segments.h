@@ -100,9 +100,7 @@ class Segments final : private sysv::Waiter {
   bool can_claim(sysv::CallId) override { return false; }
 
   Wiring& wiring_;
-  os::Workers filler_{wiring_.loop,
-                      std::min<size_t>(os::Workers::worthwhile(), 1)};  // a memfd takes one write at a time
-  os::Workers emptiers_{wiring_.loop, std::min<size_t>(os::Workers::worthwhile(), 2)};
+  FileWorkers workers_{wiring_.loop, os::Workers::worthwhile()};
   os::Workers closer_{wiring_.loop, 1};
   absl::flat_hash_map<pages::SegmentId, SegmentFile> files_;
   absl::flat_hash_map<pages::SegmentId, os::DescriptorCharge> charges_;  // for each file, to its first user

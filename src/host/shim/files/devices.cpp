@@ -4,14 +4,15 @@
 #include <sys/mman.h>
 
 #include <cstring>
+#include <tuple>
 
-#include "abi/spread_marks.h"
+#include "abi/forwarded_files.h"
 #include "shim/files/ftok.h"
 #include "shim/ipc/exchange.h"
 #include "shim/proc/absence.h"
-#include "shim/proc/held_copies.h"
 #include "shim/runtime/descriptors.h"
 #include "shim/runtime/kernel.h"
+#include "shim/runtime/node_state.h"
 #include "shim/runtime/numbered_path.h"
 #include "shim/runtime/own_area.h"
 #include "shim/signals/signals_blocked.h"
@@ -26,13 +27,13 @@ using devices::Table;
 constexpr int kLookupFlags = AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT;
 constexpr int kTries = 4;  // others may push an entry out before it is read
 
-constinit std::atomic<const Table*> the_table = nullptr;
+KS_OF_NODE constinit std::atomic<const Table*> the_table = nullptr;
 constinit std::atomic<uint32_t> user = 0;  // as the agent last saw it
 constinit std::atomic<long> refused_at = 0;
 
 // Provisional numbers that this program has been given, each below its device. It keeps them, since it may
 // compare a later number with one.
-constinit std::array<std::atomic<uint64_t>, 32> stopgaps{};
+KS_OF_NODE constinit std::array<std::atomic<uint64_t>, 32> stopgaps{};
 
 std::optional<uint32_t> stopgap_of(uint32_t device) {
   for (const std::atomic<uint64_t>& entry : stopgaps) {
@@ -143,7 +144,7 @@ dev_t cluster_device(const FileName& name, dev_t device) {
 // Of the real file, if this is a spread worker's forwarded one.
 template <class Value>
 std::optional<Value> attribute_behind(const FileName& name, uint64_t inode, const char* attribute) {
-  if (inode - spread::kFirstForwardedInode >= spread::kMostFiles) return std::nullopt;
+  if (!spread::may_be_forwarded(inode)) return std::nullopt;
   const SignalsBlocked blocked;
   const DescriptorsBorrowed borrowed;
   const bool has_path = name.path != nullptr && *name.path != '\0';
@@ -175,22 +176,20 @@ void correct(const FileName& name, struct stat& file) {
   const std::optional<spread::FileIdentity> real = identity_behind(name, file.st_ino);
   file.st_dev = real ? real->device : cluster_device(name, file.st_dev);
   if (real) file.st_ino = real->inode;
-  if (const auto inode = S_ISREG(file.st_mode) ? inode_of_copy(name.folder, name.path) : std::nullopt) {
-    file.st_ino = *inode;
-    file.st_size = file.st_blocks = 0;  // as in /proc
-  }
+  if (real && !S_ISREG(real->mode))
+    std::tie(file.st_mode, file.st_rdev, file.st_size) = std::tuple(real->mode, real->special_device, 0);
 }
 
 void correct(const FileName& name, struct statx& file) {
   const std::optional<spread::FileIdentity> real = identity_behind(name, file.stx_ino);
   const dev_t number = real ? real->device : cluster_device(name, device_of(file));
   if (real) file.stx_ino = real->inode;
+  if (real && !S_ISREG(real->mode)) {
+    std::tie(file.stx_mode, file.stx_rdev_major, file.stx_rdev_minor, file.stx_size) =
+        std::tuple(real->mode, major_of(real->special_device), minor_of(real->special_device), 0);
+  }
   file.stx_dev_major = major_of(number);
   file.stx_dev_minor = minor_of(number);
-  if (const auto inode = S_ISREG(file.stx_mode) ? inode_of_copy(name.folder, name.path) : std::nullopt) {
-    file.stx_ino = *inode;
-    file.stx_size = file.stx_blocks = 0;
-  }
 }
 
 std::optional<long> stat_call(const programs::SystemCall& call) {

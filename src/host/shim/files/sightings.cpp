@@ -41,8 +41,9 @@ std::string_view real_path(int descriptor, const char* given, char (&buffer)[PAT
 }
 
 template <class Request>
-long ask(const Request& request) {
-  return tell_agent({.op = programs::Op::Ftok, .length = sizeof(request)}, &request, Need::Essential);
+long ask(const Request& request, int32_t flags = 0) {
+  return tell_agent({.op = programs::Op::Ftok, .flags = flags, .length = sizeof(request)}, &request,
+                    Need::Essential);
 }
 
 }  // namespace
@@ -139,5 +140,12 @@ long sight_by_name(int folder, const char* path, Sighting& sighting) {
 long ask_cluster(const Sighting& sighting) { return ask(sighting); }
 
 long ask_cluster(const sysv::Memo& memo) { return ask(memo); }
+
+long ask_in_any_space(const sysv::Memo& memo) { return ask(memo, 1); }
+
+bool is_on_node(std::string_view real_path, int32_t pid) {
+  const programs::Frame frame{.op = programs::Op::FindFile, .id = pid, .length = real_path.size()};
+  return real_path.size() > 1 && tell_agent(frame, real_path.data(), Need::Essential) == 0;
+}
 
 }  // namespace keyspan::shim

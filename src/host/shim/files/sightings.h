@@ -30,5 +30,10 @@ long sight_by_name(int folder, const char* path, sysv::Sighting& sighting);
 // These return the answer of the request's shard, or -errno.
 long ask_cluster(const sysv::Sighting& sighting);
 long ask_cluster(const sysv::Memo& memo);
+long ask_in_any_space(const sysv::Memo& memo);  // all the user's processes share it, and it is expendable
+
+// Whether the other node that has `pid` has a file there. It waits while that node is silent.
+inline constexpr int32_t kAnyOtherNode = 0;
+bool is_on_node(std::string_view real_path, int32_t pid);
 
 }  // namespace keyspan::shim

@@ -11,6 +11,7 @@
 #include "shim/ipc/seat.h"
 #include "shim/process/process.h"
 #include "shim/runtime/agent.h"
+#include "shim/runtime/node_state.h"
 #include "shim/runtime/process_lock.h"
 #include "shim/signals/signals_blocked.h"
 
@@ -21,8 +22,8 @@ namespace {
 constexpr long kHighestNumber = 1023;
 constexpr long kNumbersTried = 16;
 
-constinit std::atomic<int> after_kept = 0;  // its number plus 1
-constinit std::atomic<uint32_t> its_device = 0;
+KS_OF_NODE constinit std::atomic<int> after_kept = 0;  // its number plus 1
+KS_OF_NODE constinit std::atomic<uint32_t> its_device = 0;
 
 // Asks no file system's server.
 std::optional<uint32_t> device_of(int descriptor) {
@@ -100,6 +101,11 @@ long keep_call_file() {
   const int descriptor = move_up(fetched);
   if (int none = 0; !after_kept.compare_exchange_strong(none, descriptor + 1)) raw(SYS_close, descriptor);
   return 0;
+}
+
+void close_call_file() {
+  const int kept = after_kept.exchange(0) - 1;
+  if (kept >= 0 && device_of(kept) == its_device.load()) raw(SYS_close, kept);
 }
 
 // After the first two errors, another thread may already have put a new call file there.

@@ -15,6 +15,9 @@ int kept_call_file();
 // be blocked.
 long keep_call_file();
 
+// For a process with one thread. Its next call gets a new one.
+void close_call_file();
+
 // For a descriptor whose ioctl gave `error` and no answer. Dies if it is the call file all the same.
 void forget_call_file(int descriptor, long error);
 

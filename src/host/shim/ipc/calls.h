@@ -9,7 +9,7 @@ namespace keyspan::shim {
 
 // Makes a call for which programs::is_marshalled holds. Returns its value or -errno. For a visit, see
 // Exchange::run.
-long perform(const programs::SystemCall& call, const Visit* visit = nullptr);
+long perform(const programs::SystemCall& call, const Visit* visit = nullptr, bool is_handled = false);
 
 // The same, for the shim's own calls: it takes any flag or key, and does not check RLIMIT_MEMLOCK.
 long submit(const programs::SystemCall& call);

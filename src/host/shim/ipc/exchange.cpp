@@ -23,26 +23,6 @@ using programs::Output;
   for (;;) marked(SYS_kill, raw(SYS_getpid), SIGKILL);
 }
 
-// The start comes last, so a handler that jumps finds no message rather than a part of one.
-[[gnu::noinline]] long fetch_overflow(programs::Ticket ticket, uintptr_t address) {
-  Exchange measure(Need::Essential);
-  const long result = measure.run([&](Seat&, Frame& frame, Output&) {
-    frame = {.op = Op::Measure, .id = ticket};
-    return 0;
-  });
-  for (uint64_t end = measure.detail(); end > 0;) {
-    const uint64_t start = end - std::min(end, kLargestOutput);
-    const long error = Exchange(Need::Essential).run([&](Seat&, Frame& frame, Output& output) {
-      frame = {.op = Op::Fetch, .id = ticket, .size = start};
-      output = {address + start, end - start};
-      return 0;
-    });
-    if (error != 0) return error;
-    end = start;
-  }
-  return result;
-}
-
 // See programs::has_just_taken_effect. The tracer may clear r10.
 long call_ioctl(int file, uint32_t command, uintptr_t output, Op op) {
   long result = SYS_ioctl;
@@ -114,7 +94,7 @@ bool Exchange::read(uintptr_t address, void* to, size_t size) {
 std::optional<long> Exchange::submit(Seat& seat, Frame frame, Output output) {
   if (const auto was_handled = programs::may_sleep(frame.op) ? await_late_timer(seat) : std::nullopt) {
     const bool yields = visit_ != nullptr ? is_handler_due(visit_->signal_mask) : *was_handled;
-    return on_answer(yields ? programs::kHandleFirst : programs::kResubmit, output);
+    return on_answer(yields ? programs::kHandleFirst : programs::kResubmit);
   }
   if (programs::gives_outcome(frame.op)) output = {reinterpret_cast<uintptr_t>(&outcome_), sizeof(outcome_)};
   const bool sleeps_in_visit = visit_ != nullptr && programs::may_sleep(frame.op);
@@ -123,16 +103,16 @@ std::optional<long> Exchange::submit(Seat& seat, Frame frame, Output output) {
   seat.slot->site = programs::CallSite::here();
   seat.slot->frame = frame;
   const uint32_t command = programs::ioctl_command(ticket_, std::min(output.size, kLargestOutput));
-  const long returned = sleeps_in_visit
-                            ? raw(kLeaveCall, file_, command, kOnlyToCall, output.address, !has_waited_)
-                            : call_ioctl(file_, command, output.address, frame.op);
+  const long returned =
+      sleeps_in_visit ? raw(kLeaveCall, file_, command, kOnlyToCall, output.address, !has_waited_, SYS_ioctl)
+                      : call_ioctl(file_, command, output.address, frame.op);
   has_waited_ = true;
   if (sleeps_in_visit && returned == -EAGAIN) {
     note_due_handler(0);
     signal_was_first_ = !handled_ && is_handler_due(visit_->signal_mask);
     return std::nullopt;
   }
-  if (programs::is_answer(returned)) return on_answer(programs::from_answer(returned), output);
+  if (programs::is_answer(returned)) return on_answer(programs::from_answer(returned));
   switch (returned) {
     case -EINTR:
       return on_interruption();
@@ -151,7 +131,7 @@ std::optional<long> Exchange::submit(Seat& seat, Frame frame, Output output) {
   }
 }
 
-std::optional<long> Exchange::on_answer(long result, const Output& output) {
+std::optional<long> Exchange::on_answer(long result) {
   switch (result) {
     case 0:
       return outcome_.value;
@@ -164,8 +144,6 @@ std::optional<long> Exchange::on_answer(long result, const Output& output) {
     case programs::kHandleFirst:
       handled_ = true;
       return visit_ != nullptr ? std::optional(result) : std::nullopt;
-    case programs::kOverflow:
-      return fetch_overflow(ticket_, output.address);
     default:
       return result == -EINTR && signal_was_first_ ? programs::kResubmit : result;
   }

@@ -36,6 +36,9 @@ class Exchange {
     }
   }
 
+  // A handler has run since the call began, so it must not sleep.
+  void note_handled(bool is_handled) { handled_ |= is_handled; }
+
   // For `fill`: copies an argument, whose page may be on another node. False if the address is bad.
   bool read(uintptr_t address, void* to, size_t size);
 
@@ -47,7 +50,7 @@ class Exchange {
   bool prepare();
   void note_due_handler(SignalSet own_mask);
   std::optional<long> submit(Seat& seat, programs::Frame frame, programs::Output output);
-  std::optional<long> on_answer(long result, const programs::Output& output);
+  std::optional<long> on_answer(long result);
   std::optional<long> on_interruption();
 
   const Need need_;

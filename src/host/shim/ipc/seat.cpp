@@ -12,6 +12,7 @@
 
 #include "abi/entry_protocol.h"
 #include "abi/image_secret.h"
+#include "abi/shown_keys.h"
 #include "shim/ipc/exchange.h"
 #include "shim/runtime/agent.h"
 #include "shim/runtime/bad_pointers.h"
@@ -26,6 +27,7 @@ namespace keyspan::shim {
 namespace {
 
 using programs::Slot;
+using programs::slot_size;
 
 constexpr char kShortage[] =
     "a thread's first System V call needs three free descriptors and a little memory, and so does the next "
@@ -52,8 +54,6 @@ struct Bequest {
 };
 
 constinit thread_local Bequest bequest{};
-
-size_t slot_size(const programs::CallLimits& limits) { return sizeof(Slot) + limits.capacity; }
 
 void unmap(Seat& seat) {
   if (seat.slot != nullptr) raw(SYS_munmap, seat.slot, slot_size(seat.limits));

@@ -76,13 +76,7 @@ void rebind(const LoadedObject::Import& import, uintptr_t replacement) {
   const auto owns = [&](auto* code) { return code != nullptr && LoadedObject::around(code).base == owner; };
   if (!owns(&gnu_get_libc_version) && !owns(in_libpthread)) return;
   is_needed = true;
-  if (*import.slot != reinterpret_cast<uintptr_t>(found)) return;
-  const uintptr_t page = reinterpret_cast<uintptr_t>(import.slot) / kPageSize * kPageSize;
-  const size_t size = reinterpret_cast<uintptr_t>(import.slot + 1) - page;
-  const bool is_read_only = (import.protection & PROT_WRITE) == 0;
-  if (is_read_only && marked(SYS_mprotect, page, size, import.protection | PROT_WRITE) != 0) return;
-  *import.slot = replacement;
-  if (is_read_only) marked(SYS_mprotect, page, size, import.protection);
+  if (*import.slot == reinterpret_cast<uintptr_t>(found)) import.overwrite(&replacement, sizeof(replacement));
 }
 
 // Another library's constructor can call dlopen before the shim has found libc's functions.

@@ -1,10 +1,12 @@
 #include "shim/loader/loaded_object.h"
 
+#include <gnu/libc-version.h>
 #include <sys/mman.h>
 
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <string_view>
 
 #include "shim/runtime/kernel.h"
 
@@ -32,6 +34,10 @@ bool holds(const dl_phdr_info& object, const void* code) {
   return std::ranges::any_of(parts_of(object), [&](const Elf64_Phdr& part) {
     return part.p_type == PT_LOAD && offset - part.p_vaddr < part.p_memsz;
   });
+}
+
+bool is_libc(const dl_phdr_info& object) {
+  return holds(object, reinterpret_cast<const void*>(&gnu_get_libc_version));
 }
 
 const Elf64_Dyn* dynamic_section(const dl_phdr_info& object) {
@@ -124,6 +130,9 @@ void* LoadedObject::find(const char* name, Among among) {
   bool searching = among == Among::All;
   for_each_object([&](const dl_phdr_info& object) {
     if (searching) found = LoadedObject(object).default_version_of(name);
+    if (found != nullptr && among == Among::ThoseAfterTheShim && !is_libc(object) &&
+        LoadedObject(object).has_own_meaning_for(name))
+      found = nullptr;
     searching = searching || holds(object, reinterpret_cast<const void*>(&holds));
     return found != nullptr;
   });
@@ -162,20 +171,98 @@ bool LoadedObject::imports_any(std::span<const char* const> wanted) const {
   return std::ranges::any_of(calls_, names_it) || std::ranges::any_of(references_, names_it);
 }
 
-bool LoadedObject::imports_at(const char* name, const char* version) const {
-  for (const auto* library = needs_; library != nullptr;
+const char* LoadedObject::needed_version(size_t symbol) const {
+  for (const auto* library = versions_ != nullptr ? needs_ : nullptr; library != nullptr;
        library = follow<Elf64_Verneed>(library, library->vn_next)) {
     for (const auto* need = follow<Elf64_Vernaux>(library, library->vn_aux); need != nullptr;
          need = follow<Elf64_Vernaux>(need, need->vna_next)) {
-      if (versions_ == nullptr || std::strcmp(names + need->vna_name, version) != 0) continue;
-      const auto names_it = [&](const Elf64_Rela& relocation) {
-        const size_t index = ELF64_R_SYM(relocation.r_info);
-        return versions_[index] == need->vna_other && std::strcmp(names + symbols[index].st_name, name) == 0;
-      };
-      if (std::ranges::any_of(calls_, names_it) || std::ranges::any_of(references_, names_it)) return true;
+      if (versions_[symbol] == need->vna_other) return names + need->vna_name;
     }
   }
-  return false;
+  return "";
+}
+
+bool LoadedObject::imports_at(const char* name, const char* version) const {
+  const auto names_it = [&](const Elf64_Rela& relocation) {
+    const size_t index = ELF64_R_SYM(relocation.r_info);
+    return std::strcmp(names + symbols[index].st_name, name) == 0 &&
+           std::strcmp(needed_version(index), version) == 0;
+  };
+  return std::ranges::any_of(calls_, names_it) || std::ranges::any_of(references_, names_it);
+}
+
+void LoadedObject::for_each_reference(const char* name, void (*visit)(const Import&, const void*),
+                                      const void* context) const {
+  for_each_object([&](const dl_phdr_info& loaded) {
+    const LoadedObject object(loaded);
+    if (object.base == base) return false;
+    for (const std::span relocations : {object.calls_, object.references_}) {
+      for (const Elf64_Rela& relocation : relocations) {
+        const size_t index = ELF64_R_SYM(relocation.r_info);
+        if (index == 0 || std::strcmp(object.names + object.symbols[index].st_name, name) != 0 ||
+            std::string_view(object.needed_version(index)).starts_with("GLIBC_"))
+          continue;
+        visit({.name = name,
+               .slot = reinterpret_cast<uintptr_t*>(object.base + relocation.r_offset),
+               .protection = protection_at(loaded, relocation.r_offset),
+               .type = static_cast<uint32_t>(ELF64_R_TYPE(relocation.r_info)),
+               .addend = relocation.r_addend},
+              context);
+      }
+    }
+    return false;
+  });
+}
+
+void LoadedObject::for_each_before_libc(void (*visit)(const LoadedObject&)) {
+  bool is_after_shim = false;
+  for_each_object([&](const dl_phdr_info& object) {
+    if (is_libc(object)) return true;
+    if (is_after_shim) visit(LoadedObject(object));
+    is_after_shim = is_after_shim || holds(object, reinterpret_cast<const void*>(&holds));
+    return false;
+  });
+}
+
+void LoadedObject::Import::overwrite(const void* bytes, size_t size) const {
+  const uintptr_t page = reinterpret_cast<uintptr_t>(slot) / kPageSize * kPageSize;
+  const size_t length = reinterpret_cast<uintptr_t>(slot) + size - page;
+  const bool is_read_only = (protection & PROT_WRITE) == 0;
+  if (is_read_only && marked(SYS_mprotect, page, length, protection | PROT_WRITE) != 0) return;
+  std::memcpy(slot, bytes, size);
+  if (is_read_only) marked(SYS_mprotect, page, length, protection);
+}
+
+bool LoadedObject::has_own_meaning_for(const char* name) const {
+  if (is_variable(name)) return true;
+  constexpr const char* kCommonWords[][2] = {
+      {"read", "__read"}, {"write", "__write"}, {"open", "__open"}, {"stat", "__xstat"}, {"mmap", "__mmap"}};
+  const auto* word =
+      std::ranges::find_if(kCommonWords, [&](const auto& each) { return std::strcmp(each[0], name) == 0; });
+  if (word == std::end(kCommonWords)) return false;
+  // Beside an munmap it is libc's mmap that is meant, and one of the pair must not run without the other.
+  if (std::strcmp(name, "mmap") == 0 && default_version_of("munmap") != nullptr) return false;
+  const char* const ways_to_libc[] = {"dlsym", "dlvsym", (*word)[1]};
+  // Before glibc 2.34, libpthread has some of them too.
+  return default_version_of("_pthread_cleanup_push") == nullptr && !imports_any(ways_to_libc);
+}
+
+bool LoadedObject::is_first_after_shim_with(const char* name) const {
+  bool is_after_shim = false;
+  uintptr_t first = 0;
+  for_each_object([&](const dl_phdr_info& object) {
+    if (is_after_shim && LoadedObject(object).default_version_of(name) != nullptr) first = object.dlpi_addr;
+    is_after_shim = is_after_shim || holds(object, reinterpret_cast<const void*>(&holds));
+    return first != 0;
+  });
+  return first == base;
+}
+
+bool LoadedObject::is_variable(const char* name) const {
+  bool found = false;
+  for_each_export(name,
+                  [&](const Elf64_Sym& symbol) { found |= ELF64_ST_TYPE(symbol.st_info) == STT_OBJECT; });
+  return found;
 }
 
 void* LoadedObject::older_version_of(const char* name) const {

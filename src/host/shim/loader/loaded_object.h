@@ -24,17 +24,35 @@ class LoadedObject {
   // the fork, so around() then does without it.
   static void set_lone_child(bool is_lone);
 
-  // The first definition of a name in the loader's order, or null.
+  // The first definition of a name in the loader's order, or null. After the shim, one with a meaning of its
+  // own is passed over.
   enum class Among : uint8_t { All, ThoseAfterTheShim };
   static void* find(const char* name, Among among);
 
   struct Import {
     const char* name;
     uintptr_t* slot;
-    int protection;  // of the slot's page
+    int protection;     // of the slot's page
+    uint32_t type = 0;  // of the relocation
+    int64_t addend = 0;
+
+    void overwrite(const void* bytes, size_t size) const;
   };
   // What any object imports without a version, by a name that this one exports.
   void for_each_unversioned_import(void (*visit)(const Import&, uintptr_t exported)) const;
+
+  // Every object's references by this name, except this one's own and those that ask for a version of libc's.
+  void for_each_reference(const char* name, void (*visit)(const Import&, const void* context),
+                          const void* context) const;
+
+  // Those between the shim and libc in the loader's order, whose definitions would win without the shim.
+  static void for_each_before_libc(void (*visit)(const LoadedObject&));
+
+  // For a name of libc's that this library defines: whether that is a variable, or a routine that is called
+  // by a common word and has no way to reach libc's. Anything else is taken for a wrapper of libc's function.
+  bool has_own_meaning_for(const char* name) const;
+
+  bool is_first_after_shim_with(const char* name) const;
 
   bool imports(const char* name) const { return imports_any({&name, 1}); }
   bool imports_any(std::span<const char* const> wanted) const;
@@ -75,6 +93,8 @@ class LoadedObject {
   LoadedObject(uintptr_t start, const Elf64_Dyn* dynamic);
 
   static uint32_t gnu_hash(const char* name);
+  bool is_variable(const char* name) const;
+  const char* needed_version(size_t symbol) const;  // "" if it names none
 
   template <class Visit>
   void walk(uint32_t bucket, Visit visit) const {

@@ -9,6 +9,9 @@
 
 namespace keyspan::shim {
 
+// Room for a pid and a machine's name.
+inline constexpr uint64_t kLargestLockFile = 64;
+
 // Whether the call waits for its turn, as for a mutex. A shared lock guards a file.
 constexpr bool awaits_file_lock(const programs::SystemCall& call) {
   const auto command = static_cast<int>(call.arguments[1]);
@@ -33,7 +36,8 @@ constexpr bool may_be_mutex(const programs::SystemCall& call, const struct flock
   return lock.l_type == F_WRLCK && (awaits_file_lock(call) || lock.l_start == 0);
 }
 
-// For a call that takes a lock. False if it must fail with ENOLCK.
-bool allows_file_lock(const programs::SystemCall& call);
+// Call once the lock is held. This may wait for other nodes, and a handler that ran meanwhile would not have
+// interrupted the lock.
+void review_file_lock(const programs::SystemCall& call);
 
 }  // namespace keyspan::shim

@@ -14,7 +14,7 @@
 #include <string_view>
 
 #include "shim/ipc/calls.h"
-#include "shim/locks/mapped_paths.h"
+#include "shim/locks/split_locks.h"
 #include "shim/runtime/agent.h"
 #include "shim/runtime/kernel.h"
 #include "shim/runtime/latest.h"
@@ -111,7 +111,7 @@ LockScope declared_lock_scope() {
 void note_segment(int id) {
   segments.add(id);
   review(id);
-  compare_mapped_paths(id);
+  note_shared_object(SYS_shmget, id);
 }
 
 void note_local_semaphore() { note(has_local_semaphore); }
@@ -131,16 +131,7 @@ bool allows_lock_at(const volatile void* address) {
   return true;
 }
 
-bool may_refuse_file_locks() { return has_file_lock && has_foreign_segment; }
-
-bool note_file_lock(bool is_bare_lock) {
-  note(has_file_lock);
-  if (is_bare_lock && has_foreign_segment && !knows_foreign_segment()) has_foreign_segment = false;
-  return !is_bare_lock || !has_foreign_segment ||
-         refuse(
-             "a lock on an empty local file is refused: each machine would have its own, and this program "
-             "has a segment from another node. ");
-}
+void note_file_lock() { note(has_file_lock); }
 
 void note_shared_file(int file, uintptr_t start, size_t length) {
   struct stat status{};
@@ -156,7 +147,11 @@ void note_shared_file(int file, uintptr_t start, size_t length) {
   const bool from_shm_open = in_shm && (raw(SYS_fcntl, file, F_GETFL) & O_NOFOLLOW) != 0;
   // Without the loader, neither sem_open nor the making of a lock passes the shim.
   const bool hides_locks = _r_debug.r_brk == 0;
-  if (hides_locks && in_shm && length == sizeof(sem_t)) return note_local_semaphore();
+  if (hides_locks && in_shm && length == sizeof(sem_t)) {
+    note_local_semaphore();
+    // libc makes it under another name, so only its folder can be compared.
+    return watch_for_split(local_place(AT_FDCWD, "/dev/shm"), Evidence::MayBeLock, Tie::AnyObject);
+  }
   if (hides_locks && from_shm_open) return note(has_local_lock);
   if (hides_locks || from_shm_open) note(has_local_memory);
 }

@@ -29,13 +29,8 @@ void note_local_semaphore();
 // Call as a lock of any kind is initialised, anywhere. False if that must fail with ENOTSUP.
 bool allows_lock_at(const volatile void* address);
 
-// Call as the program takes a lock on a local file, which `is_bare_lock` if it holds no data. False
-// if the lock must fail.
-bool note_file_lock(bool is_bare_lock);
-
-// Until this is true, note a lock only once it is held. That may wait for other nodes, and a handler that ran
-// meanwhile would not have interrupted the lock.
-bool may_refuse_file_locks();
+// Call when the program holds a lock on a local file.
+void note_file_lock();
 
 // Takes mmap's arguments.
 constexpr bool shares_file(long access, long flags) {

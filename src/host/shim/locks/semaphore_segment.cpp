@@ -13,6 +13,7 @@
 #define XXH_NO_STDLIB
 #include <xxhash.h>
 
+#include "shim/files/sightings.h"
 #include "shim/ipc/calls.h"
 #include "shim/ipc/exchange.h"
 #include "shim/ipc/seat.h"
@@ -46,14 +47,49 @@ bool fill(Contents& contents, uint64_t name_hash, const sem_t& initial) {
                                       __uint128_t{wanted[0]} << 64 | name_hash);
 }
 
+// Who has opened a semaphore before its maker had attached it. They note that first, so a maker that finds
+// its segment gone knows of them.
+enum class Adopter : uint8_t { Nobody, Creator, Opener };
+
+Adopter note_adopter(long id, uint64_t name_hash, Adopter adopter = Adopter::Nobody) {
+  constexpr uint64_t kAnyone = 1;
+  const long noted = ask_cluster(sysv::Memo{sysv::digest(sysv::Topic::SemaphoreAdopted, id, name_hash),
+                                            static_cast<uint64_t>(adopter), kAnyone, 1});
+  return static_cast<Adopter>(std::max(noted, 0L) & sysv::Memo::kValueMask);
+}
+
 // The segment has its maker's owner and mode, so the semaphore must be that maker's too, however slow or dead
-// it is. True if it is this caller's after all, since an older release's snapshot lacked the first value.
-bool fill_for_maker(long id, Contents& contents, uint64_t name_hash, const sem_t& initial, bool creates) {
+// it is. Gives 0, or -EEXIST to an exclusive creator, or 1 if it is this caller's after all, since an older
+// release's snapshot lacked the first value.
+long fill_for_maker(long id, Contents& contents, uint64_t name_hash, const sem_t& initial, int flags) {
+  const bool creates = (flags & O_CREAT) != 0;
   const long first_value = perform({SYS_shmctl, {id, sysv::kGetFirstValue}});
-  if (first_value < 0 && !creates) return false;
+  if (first_value < 0) return creates && fill(contents, name_hash, initial) ? 1 : 0;
+  if (creates && (flags & O_EXCL) != 0) return -EEXIST;
+  note_adopter(id, name_hash, creates ? Adopter::Creator : Adopter::Opener);
   auto words = std::bit_cast<Words>(initial);
-  if (first_value >= 0) words[0] = first_value;
-  return fill(contents, name_hash, std::bit_cast<sem_t>(words)) && first_value < 0;
+  words[0] = first_value;
+  fill(contents, name_hash, std::bit_cast<sem_t>(words));
+  return 0;
+}
+
+// A semaphore that has been unlinked, and that only its maker has ever opened.
+SemaphoreSegment::Opened make_nameless(uint64_t name_hash, const sem_t& initial) {
+  const long id = submit({SYS_shmget, {IPC_PRIVATE, sizeof(Contents), kOwnerAccess | sysv::kNamedSemaphore}});
+  if (id < 0) return {id};
+  const long address = map_segment(id, nullptr, 0);
+  perform({SYS_shmctl, {id, IPC_RMID}});
+  if (failed(address)) return {address};
+  auto& contents = *reinterpret_cast<Contents*>(address);
+  fill(contents, name_hash, initial);
+  return {id, reinterpret_cast<sem_t*>(contents.words)};
+}
+
+long refuse_spent() {
+  warn(
+      "sem_open fails: another process has opened, unlinked and closed this semaphore during its creation, "
+      "so its value is lost");
+  return -EIO;
 }
 
 void set_mode(long id, mode_t mode) {
@@ -174,7 +210,13 @@ SemaphoreSegment::Opened SemaphoreSegment::open(int flags, mode_t mode, const se
     if (id < 0) return {id};
 
     const long address = map_segment(id, nullptr, 0);
-    if (is_gone(address)) continue;
+    if (is_gone(address)) {
+      // An unlink has succeeded, so somebody's creation has too. If no other caller can have been the
+      // creator, this one was, and must not be again.
+      const Adopter adopter = made_segment ? note_adopter(id, hash_) : Adopter::Creator;
+      if (adopter == Adopter::Creator) continue;
+      return adopter == Adopter::Nobody ? make_nameless(hash_, initial) : Opened{refuse_spent()};
+    }
     if (failed(address)) {
       if (made_segment) perform({SYS_shmctl, {id, IPC_RMID}});
       return {address == -EACCES && exclusive ? -EEXIST : address};
@@ -190,12 +232,13 @@ SemaphoreSegment::Opened SemaphoreSegment::open(int flags, mode_t mode, const se
     auto& contents = *reinterpret_cast<Contents*>(address);
     const std::atomic_ref name_hash(contents.name_hash);
     if (made_segment) fill(contents, hash_, initial);
-    const bool created =
-        made_segment || (name_hash == 0 && fill_for_maker(id, contents, hash_, initial, creates));
+    const long filled =
+        made_segment || name_hash != 0 ? 0 : fill_for_maker(id, contents, hash_, initial, flags);
+    const bool created = made_segment || filled > 0;
     const uint64_t found = name_hash;
     if (found == hash_ && (created || !exclusive)) return {id, reinterpret_cast<sem_t*>(contents.words)};
     unmap_segment(&contents);
-    return {found == hash_ ? -EEXIST : creates ? refuse_taken_key(exclusive) : -ENOENT};
+    return {found == hash_ || filled < 0 ? -EEXIST : creates ? refuse_taken_key(exclusive) : -ENOENT};
   }
 }
 

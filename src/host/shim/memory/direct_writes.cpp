@@ -10,6 +10,7 @@
 
 #include <climits>
 
+#include "shim/files/forwarded.h"
 #include "shim/memory/segment_door.h"
 #include "shim/runtime/next.h"
 #include "shim/runtime/own_memory.h"
@@ -85,12 +86,12 @@ void prepare_direct_write(const programs::SystemCall& call) {
 
 KS_REPLACE(ssize_t, write, int fd, const void* data, size_t size) {
   prepare_direct_write({SYS_write, {fd, reinterpret_cast<long>(data), static_cast<long>(size)}});
-  return next_write.get()(fd, data, size);
+  return forwarding(SYS_write, next_write.get(), fd, data, size);
 }
 
 KS_TWINS(ssize_t, pwrite, pwrite64, int fd, const void* data, size_t size, off_t offset) {
   prepare_direct_write({SYS_pwrite64, {fd, reinterpret_cast<long>(data), static_cast<long>(size)}});
-  return next_pwrite.get()(fd, data, size, offset);
+  return forwarding(SYS_pwrite64, next_pwrite.get(), fd, data, size, offset);
 }
 
 }  // namespace keyspan::shim

@@ -12,6 +12,8 @@
 #include "shim/memory/segment_door.h"
 #include "shim/runtime/agent.h"
 #include "shim/runtime/kernel.h"
+#include "shim/signals/guards.h"
+#include "shim/signals/latches.h"
 #include "shim/signals/signals_blocked.h"
 
 namespace keyspan::shim {
@@ -27,10 +29,20 @@ static_assert(tracer::is_in_executable(kCodeArea) && tracer::is_in_executable(kC
 constinit std::atomic<bool> inspected = false;
 constinit std::atomic<bool> sought_stats = false;
 constinit std::atomic<bool> followed = false;
+constinit std::atomic<bool> detoured = false;
 constinit std::atomic<uint64_t> placed = 0;
 
+// Under a debugger this fails, but then there are no proofs.
+void ask_for_detours() {
+  if (first_guard() == 0 || detoured || persist(kFollowCall, kSetsHandlers, door_sign()) != kFollowed) return;
+  detoured = true;
+  ring(pager::Bell::Detoured);
+}
+
 void act_on(long verdict) {
-  if (verdict > kFollowed) verdict = persist(kFollowCall, verdict);
+  if (verdict > kHarmless) ask_for_detours();
+  if (verdict == kSetsHandlers) return;
+  if (verdict > kSetsHandlers) verdict = persist(kFollowCall, verdict);
   if (verdict == -ENOTSUP) die("so this program cannot use shared memory under a debugger");
   if (failed(verdict)) warn("keyspan-tracer does not answer; inline system calls on segments will be missed");
   if (verdict != kHarmless) followed = true;

@@ -19,6 +19,11 @@ inline constexpr int kFollowCall = SYS_vserver;
 
 inline constexpr long kHarmless = 0;
 inline constexpr long kFollowed = 1;  // the tracer sees every call of this process
+
+// No code disturbs a segment, but some may set a handler that has no guard. Given this and the address of the
+// pager::DoorSign, the second call only has the tracer lead such handlers to their latches.
+inline constexpr long kSetsHandlers = 2;
+
 inline constexpr uint64_t kAllMemory = UINT64_MAX;
 
 // The sixth argument of the first.
@@ -26,6 +31,7 @@ enum class Sought : uint8_t {
   SegmentCalls,
   Stats,          // in libraries, by a number that is in the code
   PossibleStats,  // also by a number that is not
+  SignalActions,  // rt_sigaction, by a number that is in the code, and in the executable too
   LibcWaits       // which are then led to the detours at the first argument; see shim/locks/libc_waits.h
 };
 

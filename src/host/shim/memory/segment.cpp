@@ -7,12 +7,14 @@
 #include <atomic>
 
 #include "abi/attach_steps.h"
-#include "shim/ipc/exchange.h"
+#include "shim/files/network_files.h"
 #include "shim/locks/local_locks.h"
 #include "shim/locks/named_semaphores.h"
+#include "shim/memory/drivers.h"
 #include "shim/memory/foreign_code.h"
 #include "shim/memory/segment_door.h"
 #include "shim/memory/segment_link.h"
+#include "shim/move/trigger.h"
 #include "shim/process/process.h"
 
 namespace keyspan::shim {
@@ -28,6 +30,7 @@ long map_through(PagerLink& link, int id, uintptr_t wanted, int flags) {
   const pager::Attached attached = pager::attach(link, id, wanted, flags);
   if (failed(attached.address)) return attached.address;
   forget_listing();
+  review_attachment(attached.address, attached.is_private);
   if ((flags & SHM_REMAP) != 0) unmap_unused_views();
   if ((flags & SHM_EXEC) != 0) inspect_new_code(attached.address, attached.length);
   for (uint64_t seen = longest;
@@ -76,8 +79,7 @@ long unmap_segment(const void* address) {
     raw(SYS_munmap, piece->start, piece->end - piece->start);
   }
   if (!segment) return -EINVAL;
-  // So that nobody sees the thread stop before the segment's home has heard.
-  tell_agent({.op = programs::Op::Detached});
+  await_detaches();
   ring(pager::Bell::Release);  // for what other threads wrote meanwhile
   unmap_unused_views();
   return 0;
@@ -85,10 +87,12 @@ long unmap_segment(const void* address) {
 
 // To the program, a named semaphore is no segment.
 long detach_segment(const void* address) {
+  flush_network_files();
   return has_named_semaphore(reinterpret_cast<uintptr_t>(address)) ? -EINVAL : unmap_segment(address);
 }
 
 KS_EXPORT void* shmat(int id, const void* address, int flags) noexcept {
+  move_if_due();
   return reinterpret_cast<void*>(to_libc(attach_segment(id, address, flags)));
 }
 

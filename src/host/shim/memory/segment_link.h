@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "abi/pager_protocol.h"
+#include "shim/ipc/seat.h"
 #include "shim/memory/views.h"
 #include "shim/runtime/descriptors.h"
 #include "shim/signals/signals_blocked.h"
@@ -47,6 +48,9 @@ class PagerLink {
 };
 
 // Makes a request as a call, so that it is whole even if the thread is killed. Returns 0 or -errno.
-long ask_pager_held(pager::Request request);
+long ask_pager_held(pager::Request request, Need need = Need::Essential);
+
+// Follows an unmapping. A stop that comes from now on is not seen before the segments' homes have heard.
+inline void await_detaches() { ask_pager_held({.verb = pager::Verb::Unmapped}, Need::Optional); }
 
 }  // namespace keyspan::shim

@@ -12,13 +12,14 @@
 
 #include "shim/files/forwarded.h"
 #include "shim/locks/local_locks.h"
-#include "shim/locks/mapped_paths.h"
+#include "shim/locks/split_locks.h"
 #include "shim/memory/foreign_code.h"
 #include "shim/memory/memory_hooks.h"
 #include "shim/memory/segment.h"
 #include "shim/memory/segment_door.h"
 #include "shim/memory/segment_link.h"
 #include "shim/runtime/agent.h"
+#include "shim/runtime/bad_pointers.h"
 #include "shim/runtime/descriptors.h"
 #include "shim/runtime/own_memory.h"
 #include "shim/signals/signals_blocked.h"
@@ -35,6 +36,7 @@ template <class... Rest>
 long change(Bell bell, long number, uintptr_t start, size_t length, Rest... rest) {
   const bool concerned = touches_segment(start, length);
   const long result = raw(number, start, length, rest...);
+  if (concerned && number == SYS_munmap && !may_have_own_filter()) await_detaches();
   if (concerned) ring(bell);
   if (concerned && bell == Bell::Settle) unmap_unused_views();
   return result;
@@ -51,16 +53,15 @@ long map_as_given(uintptr_t start, size_t length, int access, int flags, int fd,
   return result;
 }
 
-// A forwarded file refuses a shared mapping that it could not keep true.
 long map(uintptr_t start, size_t length, int access, int flags, int fd, off_t offset) {
-  long result = map_as_given(start, length, access, flags, fd, offset);
-  if (result != -ENODEV) return result;
+  if ((flags & MAP_ANONYMOUS) != 0 || !is_forwarded(fd))
+    return map_as_given(start, length, access, flags, fd, offset);
   const SignalsBlocked blocked;
   const DescriptorsBorrowed borrowed;
-  if (const long real = open_real_file(fd); !failed(real)) {
-    result = map_as_given(start, length, access, flags, real, offset);
-    close_real_file(real);
-  }
+  const long real = open_to_map(fd, flags);
+  if (failed(real)) return real;
+  const long result = map_as_given(start, length, access, flags, real, offset);
+  close_real_file(real);
   return result;
 }
 
@@ -181,6 +182,7 @@ long advise(uintptr_t start, size_t length, int advice) {
   }
   if (advice == MADV_REMOVE) return remove_pages(start, start + whole_pages(length));
   if (advice == pager::kAdviceClearLost) return ask_for_report(pager::Verb::ClearLost, start);
+  if (advice == pager::kAdviceRestoreIfExact) return ask_for_report(pager::Verb::RestoreIfExact, start);
   if (advice == pager::kAdviceRestoreLost) return ask_for_report(pager::Verb::RestoreLost, start);
   if (advice == pager::kAdviceReadSaved) return ask_for_report(pager::Verb::ReadSaved, start);
   if (advice == MADV_NORMAL || advice == MADV_RANDOM)

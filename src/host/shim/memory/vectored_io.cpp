@@ -18,13 +18,14 @@
 #include <climits>
 #include <span>
 
+#include "shim/files/forwarded.h"
 #include "shim/memory/direct_writes.h"
 #include "shim/memory/segment_door.h"
-#include "shim/proc/held_copies.h"
 #include "shim/proc/states.h"
 #include "shim/runtime/agent.h"
 #include "shim/runtime/brief_mapping.h"
 #include "shim/runtime/next.h"
+#include "shim/runtime/node_state.h"
 #include "shim/runtime/own_area.h"
 #include "shim/runtime/own_memory.h"
 
@@ -89,7 +90,7 @@ bool would_lend(std::span<const iovec> parts) {
 // Whoever reads private memory that was lent sees later stores to it, so this process can from now on tell of
 // its writes without a system call. A writable shared mapping keeps the agent from taking it for silent.
 void forgo_silence() {
-  static constinit std::atomic<bool> done = false;
+  KS_OF_NODE static constinit std::atomic<bool> done = false;
   if (!done) done = !failed(map_own(kPageSize, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
 }
 
@@ -219,8 +220,11 @@ std::optional<long> send_copies(int fd, mmsghdr* messages, unsigned count, int f
 template <class Function, class... Rest>
 ssize_t transfer(Next<Function>& next, long number, int fd, const iovec* parts, int count, Rest... rest) {
   const long more[2] = {rest...};  // the offset and the flags
-  const auto made = vectored_io({number, {fd, reinterpret_cast<long>(parts), count, more[0], 0, more[1]}});
-  return made ? to_libc(*made) : next.get()(fd, parts, count, rest...);
+  const programs::SystemCall call{number, {fd, reinterpret_cast<long>(parts), count, more[0], 0, more[1]}};
+  return forwarding(call, [&] {
+    const auto made = vectored_io(call);
+    return made ? to_libc(*made) : next.get()(fd, parts, count, rest...);
+  });
 }
 
 }  // namespace
@@ -242,9 +246,6 @@ std::optional<long> vectored_io(const programs::SystemCall& call) {
       number != SYS_vmsplice)
     return std::nullopt;
   const bool at_position = number == SYS_readv || offset == -1;
-  if (const long error =
-          reads ? renew_before_read(fd, at_position ? std::nullopt : std::optional(offset)) : 0)
-    return error;
   const auto parts = list_at(list, count);
   const size_t most = parts ? bytes_to_bounce(number, fd, *parts) : 0;
   if (most == 0) return std::nullopt;
@@ -288,7 +289,7 @@ KS_EXPORT ssize_t pwritev2(int fd, const iovec* parts, int count, off_t offset, 
 KS_EXPORT ssize_t vmsplice(int fd, const iovec* parts, size_t count, unsigned flags) {
   const auto made =
       vectored_io({SYS_vmsplice, {fd, reinterpret_cast<long>(parts), static_cast<long>(count), flags}});
-  return made ? to_libc(*made) : next_vmsplice.get()(fd, parts, count, flags);
+  return made ? to_libc(*made) : forwarding(SYS_vmsplice, next_vmsplice.get(), fd, parts, count, flags);
 }
 
 KS_EXPORT ssize_t sendmsg(int fd, const msghdr* message, int flags) {

@@ -7,6 +7,7 @@
 #include <atomic>
 
 #include "shim/memory/segment_door.h"
+#include "shim/runtime/node_state.h"
 #include "shim/runtime/own_area.h"
 #include "shim/runtime/process_lock.h"
 #include "shim/runtime/questions.h"
@@ -25,7 +26,7 @@ struct PageView {
 };
 
 constinit ProcessLock changing;
-constinit std::array<PageView, 1024> page_views;
+KS_OF_NODE constinit std::array<PageView, 1024> page_views;
 
 uint64_t room_for_view() {
   rlimit limit{};

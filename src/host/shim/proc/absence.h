@@ -65,13 +65,14 @@ auto on_any_node(int folder, const char* path, Call call) {
 // The calls, other than the stat family, by which a program looks at a path.
 constexpr bool looks_at_path(long number) {
   return number == SYS_open || number == SYS_openat || number == SYS_access || number == SYS_faccessat ||
-         number == SYS_faccessat2 || number == SYS_readlink || number == SYS_readlinkat;
+         number == SYS_faccessat2 || number == SYS_readlink || number == SYS_readlinkat ||
+         number == SYS_chdir;
 }
 
 // For one of those, a stat or a removal: whether a folder's descriptor comes before the path.
 constexpr bool takes_folder(long number) {
   return number != SYS_open && number != SYS_access && number != SYS_readlink && number != SYS_stat &&
-         number != SYS_lstat && number != SYS_unlink;
+         number != SYS_lstat && number != SYS_chdir && number != SYS_unlink;
 }
 
 // For such a call that has given `result`. Returns its true result, or -errno.

@@ -2,10 +2,13 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <cstdio>
 
 #include "abi/entry_protocol.h"
 #include "abi/state_file.h"
+#include "shim/files/network_files.h"
+#include "shim/locks/lock_files.h"
 #include "shim/proc/absence.h"
 #include "shim/proc/states.h"
 #include "shim/runtime/kernel.h"
@@ -23,9 +26,11 @@ KS_TWINS(FILE*, fopen, fopen64, const char* path, const char* mode) {
   // libc goes first, since the path may be unreadable.
   const auto open = [&](const char* name) {
     FILE* file = next_fopen.get()(name, mode);
+    if (const std::string_view letters = mode; std::ranges::count(letters, 'x') != 0)
+      note_exclusive_creation(name, file != nullptr ? 0 : errno, file != nullptr ? fileno(file) : -1, caller);
+    if (file != nullptr) note_opened_file(fileno(file));
     const bool is_reviewed =
-        file != nullptr && ((name != path && warden::is_in_mirror(name)) || programs::is_state_file(name)) &&
-        suits_state_stream(mode, caller);
+        file != nullptr && programs::is_state_file(name) && suits_state_stream(mode, caller);
     if (!is_reviewed) return file;
     fclose(file);
     return open_state_file(name, mode);

@@ -6,6 +6,7 @@
 
 #include "shim/locks/named_semaphores.h"
 #include "shim/proc/absence.h"
+#include "shim/proc/space_listing.h"
 #include "shim/process/process.h"
 #include "shim/runtime/kernel.h"
 #include "shim/runtime/next.h"
@@ -18,7 +19,8 @@ using OnError = int(const char*, int);
 KS_NEXT(glob, int(const char*, int, OnError*, glob_t*))
 
 bool names_process(const char* pattern) {
-  return take_name(pattern).empty() && take_name(pattern) == "proc" && pid_named(take_name(pattern)) != 0;
+  return take_name(pattern).empty() && take_name(pattern) == "proc" &&
+         (lists_key_space() || pid_named(take_name(pattern)) != 0);
 }
 
 int glob_on_any_node(const char* pattern, int flags, OnError* on_error, glob_t* found) {

@@ -1,11 +1,12 @@
 // `ps -p PID` lists /proc and picks its process from that. A listing of the whole cluster would ask every
 // node, and let `pkill` loose on all of them. So it gains only the other nodes' processes that the program's
-// arguments name, and for `pgrep -P` and its like, their children.
+// arguments name, and for `pgrep -P` and its like, their children. space_listing.h has the exception.
 
 #include <dirent.h>
 #include <fcntl.h>
 #include <sys/mman.h>
 
+#include <cstdlib>
 #include <cstring>
 #include <span>
 #include <string_view>
@@ -15,7 +16,9 @@
 #include "shim/locks/named_semaphores.h"
 #include "shim/proc/absence.h"
 #include "shim/proc/searches.h"
+#include "shim/proc/space_listing.h"
 #include "shim/process/process.h"
+#include "shim/runtime/agent.h"
 #include "shim/runtime/descriptors.h"
 #include "shim/runtime/kernel.h"
 #include "shim/runtime/next.h"
@@ -27,6 +30,11 @@ namespace {
 
 KS_NEXT(opendir, DIR*(const char*))
 KS_NEXT(readdir, dirent*(DIR*))
+KS_NEXT(readdir_r, int(DIR*, dirent*, dirent**))
+
+using Filter = int(const dirent*);
+using Order = int(const dirent**, const dirent**);
+KS_NEXT(scandir, int(const char*, dirent***, Filter*, Order*))
 
 constinit char** arguments = nullptr;
 constinit bool wants_children = false;
@@ -147,6 +155,31 @@ dirent* next_elsewhere(DIR* folder) {
   return nullptr;
 }
 
+// `has_named` if next_elsewhere has given the pids in the arguments.
+dirent* next_in_key_space(DIR* folder, bool has_named) {
+  static thread_local constinit dirent entry{};
+  while (next_of_key_space(dirfd(folder), entry)) {
+    if (!has_named || first_mention(entry.d_name) == nullptr) return &entry;
+  }
+  return nullptr;
+}
+
+// Adds to the list that libc's scandir has made, and returns its new length.
+int scan_key_space(dirent**& list, int count, Filter* filter) {
+  DIR* folder = next_opendir.get()("/proc");
+  for (dirent entry{}; folder != nullptr && next_of_key_space(dirfd(folder), entry);) {
+    if (filter != nullptr && filter(&entry) == 0) continue;
+    void* longer = std::realloc(static_cast<void*>(list), (count + 1) * sizeof(dirent*));
+    auto* copy = static_cast<dirent*>(std::malloc(sizeof(entry)));
+    if (longer == nullptr || copy == nullptr) die("there is no memory to list the other nodes' processes");
+    *copy = entry;
+    list = static_cast<dirent**>(longer);
+    list[count++] = copy;
+  }
+  folder != nullptr ? void(closedir(folder)) : warn_of_miss();
+  return count;
+}
+
 }  // namespace
 
 KS_REPLACE(DIR*, opendir, const char* path) {
@@ -158,12 +191,30 @@ KS_REPLACE(DIR*, opendir, const char* path) {
 
 KS_TWINS(dirent*, readdir, readdir64, DIR* folder) {
   dirent* entry = next_readdir.get()(folder);
-  if (folder != listing.load(std::memory_order_relaxed)) return entry;
+  if (folder != listing.load(std::memory_order_relaxed))
+    return entry != nullptr ? entry : next_in_key_space(folder, false);
   while (entry != nullptr && (is_passing_relay(folder, *entry) || (wants_children && is_witness(*entry))))
     entry = next_readdir.get()(folder);
-  if (entry == nullptr) return next_elsewhere(folder);
-  unlisted = {};
-  return entry;
+  if (entry != nullptr) unlisted = {};
+  if (entry == nullptr) entry = next_elsewhere(folder);
+  return entry != nullptr ? entry : next_in_key_space(folder, true);
+}
+
+KS_TWINS(int, readdir_r, readdir64_r, DIR* folder, dirent* entry, dirent** result) {
+  const int error = next_readdir_r.get()(folder, entry, result);
+  if (dirent more{}; error == 0 && *result == nullptr && next_of_key_space(dirfd(folder), more))
+    *result = static_cast<dirent*>(std::memcpy(entry, &more, more.d_reclen));
+  return error;
+}
+
+KS_TWINS(int, scandir, scandir64, const char* path, dirent*** list, Filter* filter, Order* order) {
+  int count = next_scandir.get()(path, list, filter, order);
+  if (count < 0 || !lists_key_space() || !is_proc(AT_FDCWD, path)) return count;
+  count = scan_key_space(*list, count, filter);
+  if (order != nullptr && count > 0)
+    std::qsort(static_cast<void*>(*list), count, sizeof(dirent*),
+               reinterpret_cast<int (*)(const void*, const void*)>(order));
+  return count;
 }
 
 }  // namespace keyspan::shim

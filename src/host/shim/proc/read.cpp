@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "shim/files/forwarded.h"
 #include "shim/proc/states.h"
 #include "shim/process/process.h"
 #include "shim/runtime/kernel.h"
@@ -18,45 +19,33 @@ KS_NEXT(pread, ssize_t(int, void*, size_t, off_t))
 KS_NEXT(sendfile, ssize_t(int, int, off_t*, size_t))
 KS_NEXT(splice, ssize_t(int, off_t*, int, off_t*, size_t, unsigned))
 KS_NEXT(lseek, off_t(int, off_t, int))
-KS_NEXT(fdopen, FILE*(int, const char*))
-
-__attribute__((constructor)) void start() { look_for_held_copies(); }
 
 }  // namespace
 
 KS_EXPORT ssize_t read(int fd, void* buffer, size_t size) {
-  const ssize_t count = next_read.get()(fd, buffer, size);
+  const ssize_t count = forwarding(SYS_read, next_read.get(), fd, buffer, size);
   if (count <= 0) return count;
   return to_libc(review_read(fd, std::span(static_cast<char*>(buffer), size), count, Reading::AtPosition));
 }
 
 KS_TWINS(ssize_t, pread, pread64, int fd, void* buffer, size_t size, off_t offset) {
-  const ssize_t count = next_pread.get()(fd, buffer, size, offset);
+  const ssize_t count = forwarding(SYS_pread64, next_pread.get(), fd, buffer, size, offset);
   if (count <= 0 || offset != 0) return count;
   return to_libc(review_read(fd, std::span(static_cast<char*>(buffer), size), count, Reading::AtStart));
 }
 
-// Linux refuses these two for a process's files, and programs then read.
 KS_TWINS(ssize_t, sendfile, sendfile64, int to, int from, off_t* offset, size_t size) {
-  return is_held_copy(from) ? to_libc(-EINVAL) : next_sendfile.get()(to, from, offset, size);
+  return forwarding(SYS_sendfile, next_sendfile.get(), to, from, offset, size);
 }
 
 KS_REPLACE_FOR_LIBC(ssize_t, splice, "2.5", int from, off_t* from_offset, int to, off_t* to_offset,
                     size_t size, unsigned flags) {
-  return is_held_copy(from) ? to_libc(-EINVAL)
-                            : next_splice.get()(from, from_offset, to, to_offset, size, flags);
+  return forwarding(SYS_splice, next_splice.get(), from, from_offset, to, to_offset, size, flags);
 }
 
 KS_TWINS(off_t, lseek, lseek64, int fd, off_t offset, int whence) {
   if (whence == SEEK_CUR) offset = step_back_in_state(fd, offset);
-  const std::optional<long> result = whence == SEEK_END ? seek_end_of_copy(fd, offset) : std::nullopt;
-  return result ? to_libc(*result) : next_lseek.get()(fd, offset, whence);
-}
-
-KS_REPLACE(FILE*, fdopen, int fd, const char* mode) {
-  const bool is_reviewed =
-      mode[0] == 'r' && is_held_copy(fd) && suits_state_stream(mode, __builtin_return_address(0));
-  return is_reviewed ? state_stream(fd) : next_fdopen.get()(fd, mode);
+  return forwarding(SYS_lseek, next_lseek.get(), fd, offset, whence);
 }
 
 KS_EXPORT ssize_t __read_chk(int fd, void* buffer, size_t size, size_t capacity) {

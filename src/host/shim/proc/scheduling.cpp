@@ -24,6 +24,9 @@ KS_NEXT(sched_getscheduler, int(pid_t))
 KS_NEXT(sched_getparam, int(pid_t, sched_param*))
 KS_NEXT(sched_getaffinity, int(pid_t, size_t, cpu_set_t*))
 KS_NEXT(sched_setaffinity, int(pid_t, size_t, const cpu_set_t*))
+KS_NEXT(sched_setscheduler, int(pid_t, int, const sched_param*))
+KS_NEXT(sched_setparam, int(pid_t, const sched_param*))
+KS_NEXT(sched_rr_get_interval, int(pid_t, timespec*))
 KS_NEXT(prlimit, int(pid_t, int, const rlimit*, rlimit*))
 
 enum class Field : uint8_t { Name = 2, Nice = 19, Priority = 40, Policy = 41 };  // as proc(5) numbers them
@@ -124,7 +127,6 @@ std::optional<long> copy_limit(std::string_view limits, uint32_t resource, uintp
 [[gnu::noinline]] std::optional<long> answer_from_copy(const programs::SystemCall& call, pid_t pid) {
   const auto& [a, b, c, d, e, f] = call.arguments;
   CopiedText copy;
-  if (call.number == SYS_sched_setaffinity) return std::nullopt;
   if (call.number == SYS_sched_getaffinity)
     return copy_processors(copy.read(pid, "status"), static_cast<uint32_t>(b), reinterpret_cast<uint8_t*>(c));
   if (call.number == SYS_prlimit64) {
@@ -132,6 +134,9 @@ std::optional<long> copy_limit(std::string_view limits, uint32_t resource, uintp
     if (status.empty() || c != 0) return std::nullopt;
     return may_see_limits(status) ? copy_limit(copy.read(pid, "limits"), b, d) : -EPERM;
   }
+  if (call.number != SYS_getpriority && call.number != SYS_sched_getparam &&
+      call.number != SYS_sched_getscheduler)
+    return std::nullopt;
   const Field field = call.number == SYS_getpriority      ? Field::Nice
                       : call.number == SYS_sched_getparam ? Field::Priority
                                                           : Field::Policy;
@@ -205,6 +210,31 @@ KS_REPLACE(int, sched_getscheduler, pid_t pid) {
 KS_REPLACE(int, sched_getparam, pid_t pid, sched_param* parameters) {
   return reviewed({SYS_sched_getparam, {pid, reinterpret_cast<long>(parameters)}},
                   [&] { return next_sched_getparam.get()(pid, parameters); });
+}
+
+KS_REPLACE(int, sched_setscheduler, pid_t pid, int policy, const sched_param* parameters) {
+  return reviewed({SYS_sched_setscheduler, {pid}},
+                  [&] { return next_sched_setscheduler.get()(pid, policy, parameters); });
+}
+
+KS_REPLACE(int, sched_setparam, pid_t pid, const sched_param* parameters) {
+  return reviewed({SYS_sched_setparam, {pid}}, [&] { return next_sched_setparam.get()(pid, parameters); });
+}
+
+KS_REPLACE(int, sched_rr_get_interval, pid_t pid, timespec* interval) {
+  return reviewed({SYS_sched_rr_get_interval, {pid}},
+                  [&] { return next_sched_rr_get_interval.get()(pid, interval); });
+}
+
+// glibc has these two from 2.41 on.
+KS_REPLACE_FOR_LIBC(int, sched_getattr, "2.41", pid_t pid, void* attributes, unsigned size, unsigned flags) {
+  return to_libc(
+      review_scheduling({SYS_sched_getattr, {pid}}, raw(SYS_sched_getattr, pid, attributes, size, flags)));
+}
+
+KS_REPLACE_FOR_LIBC(int, sched_setattr, "2.41", pid_t pid, void* attributes, unsigned flags) {
+  return to_libc(
+      review_scheduling({SYS_sched_setattr, {pid}}, raw(SYS_sched_setattr, pid, attributes, flags)));
 }
 
 KS_REPLACE_FOR_LIBC(int, sched_getaffinity, "2.3.4", pid_t pid, size_t size, cpu_set_t* mask) {

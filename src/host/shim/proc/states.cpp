@@ -104,7 +104,6 @@ void review_state(int descriptor, std::span<char> text) {
 }
 
 long review_read(int descriptor, std::span<char> buffer, long count, Reading reading) {
-  count = renew_read(descriptor, buffer, count, reading);
   if (count > (reading == Reading::AtStart ? 1 : 0)) review_state(descriptor, buffer.first(count));
   const bool may_name_parent =
       count > 0 && programs::begins_like_state_file({buffer.data(), static_cast<size_t>(count)});
@@ -143,16 +142,13 @@ bool suits_state_stream(const char* mode, const void* caller) {
 FILE* open_state_file(const char* path, const char* mode) {
   const long descriptor = to_libc(marked(SYS_open, path, strchr(mode, 'e') != nullptr ? O_CLOEXEC : 0));
   if (descriptor < 0) return nullptr;
-  FILE* file = state_stream(static_cast<int>(descriptor));
-  if (file == nullptr) raw(SYS_close, descriptor);
-  return file;
-}
-
-FILE* state_stream(int descriptor) {
-  FILE* file = fopencookie(reinterpret_cast<void*>(static_cast<intptr_t>(descriptor)), "r", kStateStream);
-  if (file == nullptr) return nullptr;
+  FILE* file = fopencookie(reinterpret_cast<void*>(descriptor), "r", kStateStream);
+  if (file == nullptr) {
+    raw(SYS_close, descriptor);
+    return nullptr;
+  }
   // So that fileno and freopen work, as they do on any other file.
-  file->_fileno = descriptor;
+  file->_fileno = static_cast<int>(descriptor);
   file->_wide_data = nullptr;
   return file;
 }

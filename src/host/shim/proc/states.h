@@ -7,27 +7,25 @@
 #include <cstdio>
 #include <span>
 
-#include "shim/proc/held_copies.h"
-
 namespace keyspan::shim {
 
-// Call it when `count` bytes have just been read from any descriptor. Returns the read's true result, or
-// -errno. It leaves errno alone.
+enum class Reading { AtPosition, AtStart };  // by read, or by pread
+
+// Call it when `count` bytes have just been read from any descriptor. Returns the read's true result.
+// It leaves errno alone.
 long review_read(int descriptor, std::span<char> buffer, long count, Reading reading);
 
-// The same for text from a descriptor that has been renewed already.
+// The same for text whose length must not change.
 void review_state(int descriptor, std::span<char> text);
 
 // A relative seek in a text that review_read may have lengthened, as the kernel must be given it.
 long step_back_in_state(int descriptor, long step);
 
-// Whether the next two can stand in for libc's stream, which `caller` is opening. Theirs only reads bytes.
+// Whether open_state_file can stand in for libc's stream, which `caller` is opening. Its stream only reads
+// bytes.
 bool suits_state_stream(const char* mode, const void* caller);
 
 // fopen, for reading such a file. libc's own streams read where the shim cannot see.
 FILE* open_state_file(const char* path, const char* mode);
-
-// The same for an open descriptor, which stays open if this fails.
-FILE* state_stream(int descriptor);
 
 }  // namespace keyspan::shim

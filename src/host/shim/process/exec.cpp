@@ -15,6 +15,7 @@
 #include <string_view>
 
 #include "abi/entry_protocol.h"
+#include "shim/files/forwarded.h"
 #include "shim/process/forks.h"
 #include "shim/process/process.h"
 #include "shim/runtime/bad_pointers.h"
@@ -195,7 +196,9 @@ KS_EXEC_LIST(execlp, search_and_execute, false)
 KS_REPLACE_FOR_LIBC(int, system, "2.2.5", const char* command) {
   judge_standard_error();
   prepare_for_child();
-  return with_shim_exported(command, next_system.get());
+  const int status = with_shim_exported(command, next_system.get());
+  await_closes();
+  return status;
 }
 
 KS_EXPORT FILE* popen(const char* command, const char* mode) {

@@ -13,6 +13,7 @@
 #include "abi/undo_marks.h"
 #include "shim/ipc/seat.h"
 #include "shim/memory/segment_door.h"
+#include "shim/move/trigger.h"
 #include "shim/process/process.h"
 #include "shim/runtime/agent.h"
 #include "shim/runtime/bad_pointers.h"
@@ -151,6 +152,7 @@ KS_EXPORT int pthread_create(pthread_t* thread, const pthread_attr_t* attributes
   if (attributes != nullptr) pthread_attr_getstack(attributes, &stack, &size);
   const uintptr_t top = reinterpret_cast<uintptr_t>(stack) + size;
   if (top != 0 && !allows_exit_word(top - 1)) return EINVAL;
+  move_if_due();
   LoadedObject::set_lone_child(false);
   return next_pthread_create.get()(thread, attributes, body, argument);
 }

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/ioctl.h>
 
+#include "shim/files/forwarded.h"
 #include "shim/process/process.h"
 #include "shim/runtime/kernel.h"
 #include "shim/runtime/next.h"
@@ -73,7 +74,8 @@ long join_group(pid_t pid, pid_t group) {
   const pid_t self = marked(SYS_getpid);
   const bool leads = (pid == 0 || pid == self) && (group == 0 || group == self) && marked(SYS_getppid) == 0;
   const std::optional<int> terminal = leads && !has_children() ? terminal_held_by(0) : std::nullopt;
-  const long result = marked(SYS_setpgid, pid, group);
+  long result = -EINTR;  // a spread worker's filter holds it
+  while (result == -EINTR) result = marked(SYS_setpgid, pid, group);
   if (result == 0 && terminal) {
     const SignalsBlocked blocked;  // SIGTTOU
     marked(SYS_ioctl, *terminal, TIOCSPGRP, &self);
@@ -104,7 +106,7 @@ pid_t terminal_id(int terminal, uint32_t request) {
 
 int control(int descriptor, unsigned long request, void* argument) {
   const std::optional<long> result = terminal_call(descriptor, request, reinterpret_cast<long>(argument));
-  return result ? to_libc(*result) : next_ioctl.get()(descriptor, request, argument);
+  return result ? to_libc(*result) : forwarding(SYS_ioctl, next_ioctl.get(), descriptor, request, argument);
 }
 
 }  // namespace

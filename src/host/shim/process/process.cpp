@@ -28,14 +28,28 @@ namespace {
 
 using programs::Op;
 
+long refuse_shared_pid() {
+  warn(
+      "a signal is refused: a node has run out of pids, and shares the target's with another. Run fewer "
+      "processes and threads there, or raise pids_per_node");
+  return -EPERM;
+}
+
+// The agent's ENOTUNIQ says that two nodes may have the pid.
+long review_sending(long result) { return result == -ENOTUNIQ ? refuse_shared_pid() : result; }
+
 // EAGAIN from a kill means that an agent has too many under way.
 long ask_to_kill(pid_t pid, int signal, int64_t mark = 0) {
   constexpr timespec kPause{.tv_nsec = 1'000'000};
   for (;; raw(SYS_nanosleep, &kPause, nullptr)) {
     if (const long result = tell_agent({.op = Op::Kill, .id = pid, .number = signal, .value = mark});
         result != -EAGAIN)
-      return result;
+      return review_sending(result);
   }
+}
+
+bool is_arriving(pid_t pid) {
+  return marked(SYS_access, NumberedPath(spread::kGuestMarksPath, pid, spread::kArrivalMark).text, F_OK) == 0;
 }
 
 enum class Route { Here, Elsewhere, Refused };
@@ -46,16 +60,14 @@ Route route_of(pid_t pid, int signal) {
   if (pid == INT32_MIN || !is_elsewhere(pid < 0 ? -pid : pid)) return Route::Here;
   const bool is_here_too = pid < 0 ? marked(SYS_kill, pid, 0) != -ESRCH
                                    : marked(SYS_tgkill, pid, pid, 0) != -ESRCH && has_own_task(pid);
-  if (!is_here_too) return Route::Elsewhere;
+  if (!is_here_too || (pid > 0 && is_arriving(pid))) return Route::Elsewhere;
   if (pid < 0 &&
       marked(SYS_access, NumberedPath(spread::kGuestMarksPath, -pid, spread::kGroupMark).text, F_OK) == 0)
     return -pid == marked(SYS_getpgid, 0) ? Route::Here
                                           : Route::Elsewhere;  // send_signal has asked for its own
   if (is_guest(pid < 0 ? -pid : pid)) return Route::Here;
   if (signal == 0 || ask_to_kill(pid, 0) == -ESRCH) return Route::Here;
-  warn(
-      "a signal is refused: this node has run out of pids, and shares the target's with another. Run fewer "
-      "processes and threads here, or raise pids_per_node");
+  refuse_shared_pid();
   return Route::Refused;
 }
 
@@ -178,6 +190,17 @@ long send_signal(pid_t pid, int signal) {
   return result;
 }
 
+long send_signal_by_handle(int pidfd, int signal, const siginfo_t* info, unsigned flags) {
+  if (signal == SIGKILL && flags == 0 && may_have_spread() &&
+      ask_to_kill(raw(SYS_getpid), signal, int64_t{pidfd} << 32 | spread::kWorkerByHandle) == 0)
+    return 0;
+  return marked(SYS_pidfd_send_signal, pidfd, signal, info, flags);
+}
+
+KS_REPLACE_FOR_LIBC(int, pidfd_send_signal, "2.36", int pidfd, int signal, siginfo_t* info, unsigned flags) {
+  return to_libc(send_signal_by_handle(pidfd, signal, info, flags));
+}
+
 bool lives_elsewhere(pid_t pid) {
   if (!is_elsewhere(pid)) return false;
   const long result = ask_to_kill(pid, 0);
@@ -222,7 +245,7 @@ long queue_signal(pid_t pid, int signal, const siginfo_t* info) {
   if (!OwnMemory().read(reinterpret_cast<uintptr_t>(info), &copy, sizeof(copy))) return -EFAULT;
   if (copy.si_code != SI_QUEUE) return -EPERM;
   const auto value = reinterpret_cast<int64_t>(copy.si_value.sival_ptr);
-  return tell_agent({.op = Op::Sigqueue, .id = pid, .number = signal, .value = value});
+  return review_sending(tell_agent({.op = Op::Sigqueue, .id = pid, .number = signal, .value = value}));
 }
 
 pid_t parent() {

@@ -28,6 +28,9 @@ bool may_have_threads();
 
 pid_t parent();
 long send_signal(pid_t pid, int signal);
+
+// As pidfd_send_signal. A SIGKILL for a stand-in goes to its worker, as from kill.
+long send_signal_by_handle(int pidfd, int signal, const siginfo_t* info, unsigned flags);
 long queue_signal(pid_t pid, int signal, const siginfo_t* info);
 long unshare_from_others(int flags);
 

@@ -10,6 +10,12 @@
 
 #include "shim/runtime/kernel.h"
 #include "shim/runtime/questions.h"
+#include "shim/signals/guards.h"
+#include "shim/signals/handlers.h"
+
+// The tracer leads all handlers to their latches.
+keyspan::shim::Handler keyspan::shim::first_guard() { return 0; }
+void keyspan::shim::guard_other_handlers() {}
 
 extern "C" {
 
@@ -17,6 +23,8 @@ extern "C" {
 r_debug no_loader asm("_r_debug");
 const char* gnu_get_libc_version() { return ""; }
 void pthread_testcancel() {}
+int dl_iterate_phdr(int (*)(dl_phdr_info*, size_t, void*), void*) { return 0; }
+int strcmp(const char* one, const char* other) { return memcmp(one, other, strlen(one) + 1); }
 
 // From the environment that the program started with, and only for Keyspan's own variables.
 char* getenv(const char* name) {

@@ -57,10 +57,10 @@ void die(const char* text, const char* more) {
   for (;;) raw(SYS_exit_group, 125);
 }
 
-int try_to_connect(const char* name) {
+int try_to_connect(const char* name, int type) {
   const sockaddr_un address = address_of(name);
   for (;;) {
-    const long socket = raw(SYS_socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0);
+    const long socket = raw(SYS_socket, AF_UNIX, type | SOCK_CLOEXEC, 0);
     if (failed(socket)) return socket;
     const long result = persist(SYS_connect, socket, &address, sizeof(address));
     if (result == 0) return socket;
@@ -102,13 +102,19 @@ long receive_packet(int socket, void* data, size_t size, std::span<int> descript
   std::ranges::fill(descriptors, -1);
   iovec packet{data, size};
   alignas(cmsghdr) char control[CMSG_SPACE(kMostDescriptors * sizeof(int))];
-  msghdr message{.msg_iov = &packet,
-                 .msg_iovlen = 1,
-                 .msg_control = control,
-                 .msg_controllen = CMSG_LEN(std::min(descriptors.size(), kMostDescriptors) * sizeof(int))};
+  const msghdr blank{
+      .msg_iov = &packet,
+      .msg_iovlen = 1,
+      .msg_control = control,
+      .msg_controllen = CMSG_LEN(std::min(descriptors.size(), kMostDescriptors) * sizeof(int))};
+  msghdr message = blank;
   long result = persist(SYS_recvmsg, socket, &message, MSG_CMSG_CLOEXEC);
-  // A hang-up that left the request unread is reported ahead of the refusal.
-  if (result == -ECONNRESET) result = persist(SYS_recvmsg, socket, &message, MSG_CMSG_CLOEXEC);
+  // A hang-up can be reported ahead of the answer: if it left the request unread, or if both came after the
+  // kernel had found the queue empty. Nothing comes after it, so a second look is sure.
+  if (result == -ECONNRESET || result == 0) {
+    message = blank;
+    result = persist(SYS_recvmsg, socket, &message, MSG_CMSG_CLOEXEC);
+  }
   const cmsghdr* header = failed(result) ? nullptr : CMSG_FIRSTHDR(&message);
   if (header != nullptr && header->cmsg_type == SCM_RIGHTS && !descriptors.empty()) {
     std::memcpy(descriptors.data(), CMSG_DATA(header), header->cmsg_len - CMSG_LEN(0));

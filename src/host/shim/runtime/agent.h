@@ -2,6 +2,8 @@
 
 // How the shim reaches the node's agent. Everything here is async-signal-safe and leaves errno alone.
 
+#include <sys/socket.h>
+
 #include <cstddef>
 #include <span>
 
@@ -19,7 +21,7 @@ void warn(const char* text, const char* more = "");
 int connect_to_agent(const char* name);
 
 // The same, but it returns -errno in every case.
-int try_to_connect(const char* name);
+int try_to_connect(const char* name, int type = SOCK_SEQPACKET);
 
 // Of descriptors or memory.
 bool is_shortage(long error);

@@ -65,6 +65,8 @@ void note_possible_filter(long number, long operation) {
 // The last four are in registers, so they are harmless to read when they were not passed.
 KS_REPLACE(int, prctl, int option, long a, long b, long c, long d) {
   note_possible_filter(SYS_prctl, option);
+  // A spread worker's filter holds these.
+  if (option == PR_SET_PDEATHSIG || option == PR_GET_PDEATHSIG) return to_libc(persist(SYS_prctl, option, a));
   return next_prctl.get()(option, a, b, c, d);
 }
 

@@ -8,6 +8,8 @@
 #include <optional>
 
 #include "os/standard_error.h"
+#include "shim/files/forwarded.h"
+#include "shim/files/network_files.h"
 #include "shim/process/process.h"
 #include "shim/runtime/bad_pointers.h"
 #include "shim/runtime/next.h"
@@ -25,13 +27,21 @@ struct Gate {
   std::atomic<int> brief_borrowers;
   std::atomic<unsigned> brief_loans;  // ever begun
   std::atomic<int> range_closers;
-  // The descriptors of loans in a lull, plus 1. One is added and removed only while its loan counts as brief.
+  // The descriptors that closing calls leave out, plus 1. One is added and removed only during a brief loan.
   std::array<std::atomic<unsigned>, 256> spared;
 
   void begin_brief_loan() {
     ++brief_borrowers;
     ++brief_loans;
     while (range_closers != 0) pause_briefly();
+  }
+
+  // Null if there is no room.
+  std::atomic<unsigned>* spare(long descriptor) {
+    for (std::atomic<unsigned>& place : spared) {
+      if (unsigned none = 0; place.compare_exchange_strong(none, descriptor + 1)) return &place;
+    }
+    return nullptr;
   }
 
   std::optional<unsigned> lowest_spared(unsigned first, unsigned last) const {
@@ -155,13 +165,8 @@ DescriptorsBorrowed::~DescriptorsBorrowed() {
 }
 
 DescriptorsBorrowed::Lull::Lull(const DescriptorsBorrowed& loan, int descriptor) : gate_(loan.gate_) {
-  if (gate_ == nullptr) return;
-  for (std::atomic<unsigned>& place : gate_->spared) {
-    if (unsigned none = 0; !place.compare_exchange_strong(none, descriptor + 1)) continue;
-    place_ = &place;
-    --gate_->brief_borrowers;
-    return;
-  }
+  if (gate_ != nullptr) place_ = gate_->spare(descriptor);
+  if (place_ != nullptr) --gate_->brief_borrowers;
 }
 
 DescriptorsBorrowed::Lull::~Lull() {
@@ -170,26 +175,48 @@ DescriptorsBorrowed::Lull::~Lull() {
   *place_ = 0;
 }
 
+void SparedDescriptor::spare() {
+  if (!failed(descriptor_)) place_ = the_gate.get()->spare(descriptor_);
+}
+
+SparedDescriptor::~SparedDescriptor() {
+  if (failed(descriptor_)) return;
+  if (place_ == nullptr) {
+    marked(SYS_close, descriptor_);
+    return;
+  }
+  const SignalsBlocked blocked;
+  const DescriptorsBorrowed closing;
+  marked(SYS_close, descriptor_);
+  *place_ = 0;
+}
+
 void judge_standard_error() { os::rule_out_standard_error(STDERR_FILENO, raw<int, int, long>); }
 
 long duplicate(const programs::SystemCall& call) {
   const long* argument = call.arguments;
-  return choose(static_cast<int>(argument[0]), static_cast<int>(argument[1]),
-                [&] { return marked(call.number, argument[0], argument[1], argument[2]); });
+  const long result = choose(static_cast<int>(argument[0]), static_cast<int>(argument[1]),
+                             [&] { return marked(call.number, argument[0], argument[1], argument[2]); });
+  await_closes();
+  return result;
 }
 
 // A program's own filter may forbid the look.
 KS_REPLACE_FOR_LIBC(int, close, "2.2.5", int descriptor) {
   Gate* gate = may_have_threads() && !may_have_own_filter() ? the_gate.get() : nullptr;
-  return next_close.get()(gate == nullptr || is_programs(*gate, descriptor) ? descriptor : -1);
+  if (gate != nullptr && !is_programs(*gate, descriptor)) descriptor = -1;
+  return closing(descriptor, [&] { return next_close.get()(descriptor); });
 }
 
 KS_REPLACE_FOR_LIBC(int, close_range, "2.34", unsigned first, unsigned last, int flags) {
-  return to_libc(close_many(first, last, flags));
+  const long result = close_many(first, last, flags);
+  await_closes();
+  return to_libc(result);
 }
 
 KS_REPLACE_FOR_LIBC(void, closefrom, "2.34", int first) {
   if (close_many(first < 0 ? 0 : first, ~0U, 0) != 0) next_closefrom.get()(first);
+  await_closes();
 }
 
 // Old programs, csh among them, close descriptor 2 and then copy standard output there.
@@ -201,16 +228,18 @@ KS_REPLACE_FOR_LIBC(int, dup, "2.2.5", int from) {
 }
 
 KS_EXPORT int dup2(int from, int to) noexcept {
-  return choose(from, to, [&] { return next_dup2.get()(from, to); });
+  return closing(to, [&] { return choose(from, to, [&] { return next_dup2.get()(from, to); }); });
 }
 
 KS_EXPORT int dup3(int from, int to, int flags) noexcept {
-  return choose(from, to, [&] { return next_dup3.get()(from, to, flags); });
+  return closing(to, [&] { return choose(from, to, [&] { return next_dup3.get()(from, to, flags); }); });
 }
 
 KS_TWINS(FILE*, freopen, freopen64, const char* path, const char* mode, FILE* stream) {
   FILE* reopened = next_freopen.get()(path, mode, stream);
+  await_closes();
   if (reopened == stderr) note_choice(fileno(reopened));
+  if (reopened != nullptr) note_opened_file(fileno(reopened));
   return reopened;
 }
 

@@ -13,9 +13,13 @@ struct Latest {
   std::span<Value> values() { return {all, std::min<size_t>(added, Size)}; }
   bool is_full() const { return added >= Size; }
 
+  bool has(auto value) {
+    return std::ranges::any_of(values(), [&](const Value& known) { return known == value; });
+  }
+
   // False if it is among them already.
   bool add(auto value) {
-    if (std::ranges::any_of(values(), [&](const Value& known) { return known == value; })) return false;
+    if (has(value)) return false;
     next() = value;
     return true;
   }

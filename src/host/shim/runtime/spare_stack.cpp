@@ -14,8 +14,8 @@ keyspan_call_on_stack:
   .cfi_offset %rbp, -16
   mov %rsp, %rbp
   .cfi_def_cfa_register %rbp
-  mov %rsi, %rsp
-  call *%rdi
+  mov %rdx, %rsp
+  call *%rsi
   leave
   .cfi_def_cfa %rsp, 8
   ret
@@ -23,18 +23,19 @@ keyspan_call_on_stack:
   .popsection
 )");
 
-extern "C" [[gnu::visibility("hidden")]] void keyspan_call_on_stack(void (*work)(), long top);
+extern "C" [[gnu::visibility("hidden")]] void keyspan_call_on_stack(const void* argument,
+                                                                    void (*work)(const void*), long top);
 
 namespace keyspan::shim {
 
-void run_on_spare_stack(void (*work)()) {
+void run_on_spare_stack(void (*work)(const void*), const void* argument) {
   constexpr long kSize = 1 << 16;
   const long start = map_own(kSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK);
   if (failed(start)) {
-    work();
+    work(argument);
     return;
   }
-  keyspan_call_on_stack(work, start + kSize);
+  keyspan_call_on_stack(argument, work, start + kSize);
   raw(SYS_munmap, start, kSize);
 }
 

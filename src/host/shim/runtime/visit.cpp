@@ -7,21 +7,24 @@
 
 #include <utility>
 
+#include "shim/files/forwarded.h"
 #include "shim/files/ftok.h"
+#include "shim/files/network_files.h"
 #include "shim/ipc/calls.h"
 #include "shim/ipc/exchange.h"
 #include "shim/locks/file_locks.h"
 #include "shim/locks/futexes.h"
 #include "shim/locks/local_locks.h"
+#include "shim/locks/lock_files.h"
 #include "shim/locks/named_semaphores.h"
 #include "shim/locks/segment_locks.h"
 #include "shim/memory/segment.h"
-#include "shim/memory/segment_door.h"
 #include "shim/memory/vectored_io.h"
 #include "shim/memory/views.h"
 #include "shim/proc/absence.h"
 #include "shim/proc/handles.h"
 #include "shim/proc/scheduling.h"
+#include "shim/proc/space_listing.h"
 #include "shim/proc/states.h"
 #include "shim/process/exit_word.h"
 #include "shim/process/forks.h"
@@ -31,6 +34,7 @@
 #include "shim/runtime/bad_pointers.h"
 #include "shim/runtime/descriptors.h"
 #include "shim/runtime/questions.h"
+#include "shim/signals/latches.h"
 #include "shim/signals/late_timers.h"
 #include "shim/signals/signals_blocked.h"
 
@@ -58,9 +62,13 @@ std::optional<long> before(Visit& visit) {
     return stat_for_ftok(reinterpret_cast<const char*>(path), *reinterpret_cast<struct stat*>(file));
   }
   if (const std::optional<long> result = stat_call(call)) return result;
+  if (const std::optional<long> result = forwarded_call(call)) return result;
+  if (const std::optional<long> result = visit_through_copy(visit)) return result;
   if (const std::optional<long> result = group_call(call)) return result;
   if (maps_second_shim(call)) return -EPERM;
   switch (call.number) {
+    case SYS_pidfd_send_signal:
+      return send_signal_by_handle(a, b, reinterpret_cast<const siginfo_t*>(c), d);
     case SYS_kill:
       return send_signal(a, b);
     case SYS_rt_sigqueueinfo:
@@ -94,10 +102,10 @@ std::optional<long> before(Visit& visit) {
       return semaphore_file_call(call);
     case SYS_unlink:
     case SYS_unlinkat:
-      return review_removal(call, visit.may_be_musls);
-    case SYS_flock:
-    case SYS_fcntl:
-      return !may_refuse_file_locks() || allows_file_lock(call) ? std::nullopt : std::optional(-ENOLCK);
+      if (const std::optional<long> result = review_removal(call, visit.may_be_musls)) return result;
+      [[fallthrough]];
+    case SYS_rmdir:
+      return remove_lock_file(call);
     case kSetRobustCall:
       return set_robust(a);
     case SYS_get_robust_list:  // by which musl asks whether it may make such a mutex
@@ -135,8 +143,19 @@ void after(const SystemCall& call, long result) {
       return announce_exec(false);
     case SYS_flock:
     case SYS_fcntl:
-      if (!may_refuse_file_locks()) allows_file_lock(call);
-      return;
+      return review_file_lock(call);
+    case SYS_mkdir:
+    case SYS_mkdirat:
+    case SYS_link:
+      return note_exclusive_creation(call, result);
+    case SYS_mq_open:
+      return note_posix_queue(result, nullptr);
+    case SYS_creat:
+    case SYS_openat2:
+      return note_opened_file(result);
+    case SYS_wait4:
+    case SYS_waitid:
+      return await_closes();
     case SYS_set_robust_list:
       return start_forked_child();
     case SYS_fork:
@@ -156,7 +175,7 @@ void after(const SystemCall& call, long result) {
 }  // namespace
 
 void leave(std::optional<long> result, char* const* environment) {
-  raw(kLeaveCall, result.has_value(), result.value_or(0), 0, guard_flag(), environment);
+  raw(kLeaveCall, result.has_value(), result.value_or(0), 0, door_sign(), environment);
   die("the tracer is gone");
 }
 
@@ -176,6 +195,10 @@ extern "C" [[noreturn]] void keyspan_visit(Visit& visit) {
     result = review_look(visit.call, visit.result);
   } else if (is_about_scheduling(visit.call.number)) {
     result = review_scheduling(visit.call, visit.result);
+  } else if (visit.call.number == SYS_getdents64) {
+    const auto& [folder, buffer, size, d, e, f] = visit.call.arguments;
+    result = list_key_space(static_cast<int>(folder),
+                            {reinterpret_cast<char*>(buffer), static_cast<uint32_t>(size)});
   } else if (visit.call.number == SYS_read && visit.result > 0) {
     const auto& [descriptor, buffer, size, d, e, f] = visit.call.arguments;
     result = review_read(static_cast<int>(descriptor), std::span(reinterpret_cast<char*>(buffer), size),

@@ -107,11 +107,12 @@ SignalSet claim_due_signals(SignalSet program_mask) {
 }  // namespace
 
 // It claims no other signal: SIGCONT could not cancel a stop that had been taken.
-bool is_handler_due(SignalSet program_mask) {
+bool is_handler_due(SignalSet program_mask, uint64_t unless_flags) {
   SignalSet handled = 0;
   for (SignalSet pending = pending_under(program_mask); pending != 0; pending &= pending - 1) {
     const int signal = std::countr_zero(pending) + 1;
-    if (SignalAction::of(signal).has_handler()) handled |= signal_bit(signal);
+    const SignalAction action = SignalAction::of(signal);
+    if (action.has_handler() && (action.flags & unless_flags) == 0) handled |= signal_bit(signal);
   }
   return handled != 0 && claim_due_signals(~handled) != 0;
 }

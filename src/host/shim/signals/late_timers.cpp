@@ -5,13 +5,17 @@
 #include <algorithm>
 #include <utility>
 
+#include "abi/signal_repeats.h"
 #include "shim/runtime/bad_pointers.h"
 #include "shim/runtime/kernel.h"
+#include "shim/signals/signals_blocked.h"
 
 namespace keyspan::shim {
 namespace {
 
-constexpr int32_t kAlarm = -1;  // in place of an id from timer_create
+using programs::timer_of;
+
+constexpr int32_t kAlarm = programs::kAlarmTimer;
 
 constexpr int64_t kMicrosecond = 1000, kMillisecond = 1000 * kMicrosecond, kSecond = 1000 * kMillisecond;
 
@@ -37,7 +41,17 @@ std::optional<int64_t> time_left(int32_t id) {
                       : time_left<itimerspec>(SYS_timer_gettime, id);
 }
 
-int32_t timer_of(const siginfo_t& info) { return info.si_code == SI_TIMER ? info.si_timerid : kAlarm; }
+struct Beat {
+  int64_t left;  // until the next tick
+  int64_t period;
+};
+
+template <class Setting>
+Beat beat_of(long call, int32_t id) {
+  Setting setting{};
+  raw(call, id, &setting);
+  return {in_nanoseconds(setting.it_value), in_nanoseconds(setting.it_interval)};
+}
 
 // A setting that another thread has just made replaces the late one.
 template <class Setting, class Set>
@@ -67,6 +81,16 @@ void put_off_timer(Seat& seat, const siginfo_t& info) {
   seat.late_timer_due = now() + respite;
 }
 
+void put_off_due_alarm() {
+  const SignalSet alarm = signal_bit(SIGALRM);
+  const timespec at_once{};
+  siginfo_t info{};
+  Seat* seat = own_seat();
+  if (seat == nullptr || marked(SYS_rt_sigtimedwait, &alarm, &info, &at_once, sizeof(alarm)) != SIGALRM)
+    return;
+  can_put_off_timer(info) ? put_off_timer(*seat, info) : put_back(info);
+}
+
 std::optional<bool> await_late_timer(Seat& seat) {
   if (seat.late_timer_due == 0) return std::nullopt;
   const int64_t most = std::exchange(seat.late_timer_due, 0) - now();
@@ -75,6 +99,19 @@ std::optional<bool> await_late_timer(Seat& seat) {
   if (left == 0 || left > most || now() + left < seat.late_timer_earliest) return std::nullopt;
   const timespec pause{0, left + kMillisecond};
   return marked(SYS_nanosleep, &pause, nullptr) == -EINTR;
+}
+
+bool Calm::lasts() const { return until == kForever || now() < until; }
+
+Calm let_near_tick_pass(int32_t timer) {
+  const int64_t start = now();
+  const auto [left, period] = timer == kAlarm ? beat_of<itimerval>(SYS_getitimer, ITIMER_REAL)
+                                              : beat_of<itimerspec>(SYS_timer_gettime, timer);
+  if (period == 0) return {};
+  const int64_t near = std::min(period / 2, 50 * kMillisecond);
+  const timespec pause{0, left + 20 * kMicrosecond};
+  if (left < near) marked(SYS_nanosleep, &pause, nullptr);
+  return {start + left - near};
 }
 
 }  // namespace keyspan::shim

@@ -20,8 +20,25 @@ bool can_put_off_timer(const siginfo_t& info);
 // Then this makes it come again, so it must not be handled now. The thread must block it.
 void put_off_timer(Seat& seat, const siginfo_t& info);
 
+// For a thread that has worked on after such a call, with signals blocked: does both for a pending alarm.
+void put_off_due_alarm();
+
 // Before a call, or a series of them could put a timer off for ever. Sleeps until the timer that was put off
 // has fired, if it is still set. Empty if not, and otherwise whether a handler has run.
 std::optional<bool> await_late_timer(Seat& seat);
+
+// A time in which a timer's next tick is not near.
+struct Calm {
+  static constexpr int64_t kForever = INT64_MAX;
+
+  bool lasts() const;
+
+  int64_t until = kForever;
+};
+
+// A one-shot handler has a whole period in which to set itself again or to exit, but not if it has waited at
+// its latch. So if its timer repeats and the next tick is near, this sleeps until that has come, and
+// returns a calm that is over.
+Calm let_near_tick_pass(int32_t timer);
 
 }  // namespace keyspan::shim

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "shim/files/forwarded.h"
 #include "shim/runtime/bad_pointers.h"
 #include "shim/runtime/kernel.h"
 #include "shim/runtime/next.h"
@@ -53,18 +54,21 @@ int keep_deadline(const void* buffer, const Timeout whole, Wait wait) {
 }  // namespace
 
 KS_REPLACE_FOR_LIBC(int, epoll_wait, "2.3.2", int poller, void* events, int most, int timeout) {
+  catch_up_with_pipes();
   return keep_deadline(events, timeout,
                        [=](int left) { return next_epoll_wait.get()(poller, events, most, left); });
 }
 
 KS_REPLACE_FOR_LIBC(int, epoll_pwait, "2.6", int poller, void* events, int most, int timeout,
                     const sigset_t* mask) {
+  catch_up_with_pipes();
   return keep_deadline(events, timeout,
                        [=](int left) { return next_epoll_pwait.get()(poller, events, most, left, mask); });
 }
 
 KS_REPLACE_FOR_LIBC(int, epoll_pwait2, "2.35", int poller, void* events, int most, const timespec* timeout,
                     const sigset_t* mask) {
+  catch_up_with_pipes();
   return keep_deadline(events, timeout, [=](const timespec* left) {
     return next_epoll_pwait2.get()(poller, events, most, left, mask);
   });

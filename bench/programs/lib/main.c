@@ -1,0 +1,3 @@
+#include "job.h"
+
+int main(int argc, char** argv) { return job_main(argc, argv); }
