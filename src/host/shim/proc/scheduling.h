@@ -3,9 +3,9 @@
 // How a process of another node is scheduled and limited, from the copy of its /proc/PID. Its own node
 // changes its priority. Whatever else is asked about it, or about a group there, is refused.
 
-#include <linux/ioprio.h>
 #include <sys/resource.h>
 
+#include "abi/io_priority.h"
 #include "abi/marshal.h"
 
 namespace keyspan::shim {
@@ -21,8 +21,8 @@ struct SchedulingCall {
 inline constexpr SchedulingCall kSchedulingCalls[] = {
     {SYS_getpriority, true, PRIO_PROCESS, PRIO_PGRP},
     {SYS_setpriority, true, PRIO_PROCESS, PRIO_PGRP},
-    {SYS_ioprio_get, true, IOPRIO_WHO_PROCESS, IOPRIO_WHO_PGRP},
-    {SYS_ioprio_set, true, IOPRIO_WHO_PROCESS, IOPRIO_WHO_PGRP},
+    {SYS_ioprio_get, true, abi::kIoPriorityOfProcess, abi::kIoPriorityOfGroup},
+    {SYS_ioprio_set, true, abi::kIoPriorityOfProcess, abi::kIoPriorityOfGroup},
     {SYS_sched_getscheduler},
     {SYS_sched_setscheduler},
     {SYS_sched_getparam},

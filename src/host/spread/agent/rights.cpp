@@ -2,11 +2,11 @@
 
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
-#include <linux/ioprio.h>
 #include <sched.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include "abi/io_priority.h"
 #include "os/pidfd.h"
 #include "os/proc.h"
 #include "spread/agent/cgroup_limits.h"
@@ -98,7 +98,7 @@ spread::Rights rights_to_carry(const programs::Peer& peer, bool is_local_cluster
                         .network_of = is_local_cluster ? process : 0};
   require(!rights.oom_score.empty(), "its oom_score_adj cannot be read");
   rights.io_priority =
-      os::must(syscall(SYS_ioprio_get, IOPRIO_WHO_PROCESS, process), "cannot read its priority");
+      os::must(syscall(SYS_ioprio_get, abi::kIoPriorityOfProcess, process), "cannot read its priority");
   rights.cgroups = cgroups_to_carry(process);
   rights.processors = spread::processors_of(process);
   rights.is_bound = !std::ranges::includes(rights.processors, spread::processors_of(0));

@@ -2,7 +2,6 @@
 // rights.
 
 #include <fmt/format.h>
-#include <linux/ioprio.h>
 #include <linux/keyctl.h>
 #include <sched.h>
 #include <sys/personality.h>
@@ -12,6 +11,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "abi/io_priority.h"
 #include "os/proc.h"
 #include "os/standard_error.h"
 #include "shim/runtime/kernel.h"
@@ -38,7 +38,7 @@ void take_rights(const Rights& rights) {
     if (setrlimit(resource, &limit) != 0 && !follows_memory(resource)) os::must(-1, "cannot have its limits");
   }
   take_processors(rights);
-  os::must(syscall(SYS_ioprio_set, IOPRIO_WHO_PROCESS, 0, rights.io_priority),
+  os::must(syscall(SYS_ioprio_set, abi::kIoPriorityOfProcess, 0, rights.io_priority),
            "cannot have its I/O priority");
   const sched_param priority{rights.priority};
   os::must(sched_setscheduler(0, rights.policy, &priority), "cannot have its scheduling policy");
