@@ -26,6 +26,14 @@ endif()
 find_program(AGENT_COMPILER clang++-19 REQUIRED)
 file(GLOB abseil /usr/lib/${CMAKE_LIBRARY_ARCHITECTURE}/libabsl_*.a)
 
+# The twins hold Clang's bitcode, which `ar` reads through a plugin. Left to itself it tries each one that is installed,
+# in the folder's order, and an older LLVM's gives an archive with no index.
+execute_process(COMMAND ${AGENT_COMPILER} -print-file-name=LLVMgold.so OUTPUT_VARIABLE plugin
+  OUTPUT_STRIP_TRAILING_WHITESPACE COMMAND_ERROR_IS_FATAL ANY)
+foreach(step CREATE APPEND FINISH)
+  string(REGEX REPLACE "<CMAKE_(AR|RANLIB)>" "\\0 --plugin ${plugin}" CMAKE_CXX_ARCHIVE_${step} "${CMAKE_CXX_ARCHIVE_${step}}")
+endforeach()
+
 # CMake has one C++ compiler, so a launcher puts Clang in its place. NDEBUG drops only Abseil's checks, and no KS_CHECK.
 function(keyspan_use_clang target)
   set(swap sh ${PROJECT_SOURCE_DIR}/cmake/swap-compiler ${AGENT_COMPILER})

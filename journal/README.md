@@ -383,6 +383,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md), [on 0.5.0's](
 | [hook-jump-kills-threads](bugs/hook-jump-kills-threads.md) | Loading UCX killed a thread that was in `free` |
 | [hop-counts-flake](bugs/hop-counts-flake.md) | Three scenarios that count hops failed for a few seeds in a thousand |
 | [padding-stops-agent](bugs/padding-stops-agent.md) | Clang's build of the agent stopped on Linux 6.18, for padding that was not zero |
+| [archives-lose-their-index](bugs/archives-lose-their-index.md) | `make` failed to link on some machines that also have LLVM 14 |
 | [first-attach-ended-once](bugs/first-attach-ended-once.md) | The kernel can report the agent's hang-up ahead of its answer |
 | [quick-ticks-pile-up](bugs/quick-ticks-pile-up.md) | Quick ticks piled up on the stack of a handler that waited |
 | [group-signal-outruns-witness](bugs/group-signal-outruns-witness.md) | A signal for a worker's new group could miss its children |
