@@ -206,3 +206,10 @@ def child_named(parent, name):
     children = Path(f"/proc/{parent}/task/{parent}/children").read_text().split()
     [child] = [int(pid) for pid in children if Path(f"/proc/{pid}/comm").read_text() == f"{name}\n"]
     return child
+
+
+def set_clock(cluster, node, offset):
+    """For an agent under libfaketime. That ends a process which finds the file empty, so it is replaced in one step."""
+    draft = cluster.directory / f"node{node}/clock.new"
+    draft.write_text(f"{offset}\n")
+    draft.replace(draft.with_name("clock"))

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from localcluster import BIN, eventually
-from support import configured, program_of, state
+from support import configured, program_of, set_clock, state
 from test_ends import NO_RELIEF, VICTIM, World, needs_a_brief_cut, taking, world  # noqa: F401 (a fixture)
 from test_held_calls import cut_off_in
 from weather import Weather
@@ -73,7 +73,7 @@ def signal_on_the_way(world, kind, number, lead=None):
         for _ in range(3):  # so that its node expects calls to be slow
             world.victim(f"{give}, {take}")
         if lead is not None:
-            (world.machines.directory / f"node{VICTIM}/clock").write_text(f"+{lead}\n")
+            set_clock(world.machines, VICTIM, f"+{lead}")
         world.victim.begin(take)
         world.victim.await_call()
         world.machines.ask_agent(VICTIM, "activity")
@@ -150,7 +150,7 @@ def test_a_jump_of_the_clocks_gives_a_dead_sleeper_nothing(tmp_path, monkeypatch
             time.sleep(0.1)
             assert world.observer(give) == 0
             for node in range(4):
-                (world.machines.directory / f"node{node}/clock").write_text("+9\n")
+                set_clock(world.machines, node, "+9")
         finally:
             world.machines.drill("heal")
         assert (world.victim.result(), world.observer(left)) == ("ended", 0)
@@ -262,7 +262,7 @@ def test_a_killed_sleeper_takes_nothing_later_though_its_clock_is_ahead(tmp_path
         with sending_late(world, 100):
             for _ in range(4):  # so that its node expects calls to be slow
                 world.victim(f"{give}, {take}")
-            (world.machines.directory / f"node{VICTIM}/clock").write_text("+0.15\n")
+            set_clock(world.machines, VICTIM, "+0.15")
             world.victim.begin(take)
             world.settle(world.victim)
             world.machines.ask_agent(VICTIM, "activity")

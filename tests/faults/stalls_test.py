@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 from recording import ask, wait_for
+from support import set_clock
 
 VICTIM = 3
 
@@ -85,7 +86,7 @@ def test_wall_clocks_jump(scenario, monkeypatch):
     run.note("disturb")
     for jumps in (["+400d", "-400d", "+1h", "-1h", "+10"], ["-400d", "+400d", "-800d", "+800d", "-10"]):
         for node, jump in enumerate(jumps):
-            (run.cluster.directory / f"node{node}/clock").write_text(jump + "\n")
+            set_clock(run.cluster, node, jump)
         run.work(4)
     assert run.incarnations() == before
 

@@ -9,7 +9,7 @@ import time
 import pytest
 from localcluster import BIN, LocalCluster, eventually
 from stage import PROGRAMS, Stage, answers, heavy, stage
-from support import PairedCluster, comes_true, configured
+from support import PairedCluster, comes_true, configured, set_clock
 from test_ends import VICTIM
 from test_overtaken_calls import own_clocks
 
@@ -39,7 +39,7 @@ def block_during_failover(world):
 @pytest.mark.parametrize("lead", ["+9", "-9"])
 def test_receivers_keep_their_order_in_a_failover_though_a_clock_is_wrong(tmp_path, monkeypatch, lead):
     with own_clocks(tmp_path, monkeypatch, Stage) as world:
-        (world.machines.directory / "node0/clock").write_text(lead + "\n")
+        set_clock(world.machines, 0, lead)
         block_during_failover(world)
 
 
