@@ -5,6 +5,8 @@ are those of the day; the current ones are in [docs/performance.md](../docs/perf
 
 The first complete version is called `baseline` here. It is commit 9f4b502f68d7e8c9f08e8486dcdb248189035f3e.
 
+Most of the commits between 0.7.0 and 0.8.0 were folded into one, 94cbcaa1. The ids that entries give for them can no longer be looked up.
+
 Entries keep the words of their day. A *tenant* is now a lease client, a *sounder* a reachability probe, a *scout* a path probe, a *parcel* a data packet, a *letter* an envelope,
 the *census* the quota server, an *allowance* a quota, and a *journey* a remote execution.
 

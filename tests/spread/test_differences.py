@@ -82,6 +82,23 @@ def test_a_worker_with_a_limit_on_file_sizes_opens_its_log_again(cluster, folder
     """)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: spread-size-limit-comes-early")
+@pytest.mark.parametrize("limit, file, before", [
+    (0, "os.pipe()[1]", "log = 9"),
+    (1000, "os.open('log', os.O_RDONLY | os.O_CREAT)", "log = os.open('/dev/fd/9', os.O_WRONLY | os.O_APPEND)"),
+], ids=["pipe", "append"])
+def test_a_workers_limit_on_file_sizes_spares_a_write_that_is_within_it(cluster, folder, limit, file, before):
+    agree(cluster, folder, f"""
+        file = {file}
+        wait(start('''
+        import resource
+        {before}
+        resource.setrlimit(resource.RLIMIT_FSIZE, ({limit}, -1)); written = libc.write(log, b"x", 1)
+        resource.setrlimit(resource.RLIMIT_FSIZE, (-1, -1)); say(written)
+        ''', lambda: os.dup2(file, 9)))
+    """)
+
+
 @pytest.mark.parametrize("depth", [2, 3])
 @pytest.mark.parametrize("number", ["SIGRTMAX", "SIGKILL"])
 def test_a_nested_workers_signal_for_its_group_reaches_every_member_once(cluster, folder, depth, number):
