@@ -226,7 +226,8 @@ HABITS = {
         for command in "ps -o ppid= -p %d", "ps -o ppid=,ruser= -p %d", "grep PPid /proc/%d/status", "cat /proc/%d/stat":
             say(os.popen(command % pid).read().split().count(parent))
         say(open("/proc/self/stat").read().split()[3] == parent, [line.split()[0] for line in open("/proc/self/status")])
-        os.system(f"bash -c 'while read name _; do echo $name; done </proc/{pid}/status'")
+        # bash seeks back after each line. Later ones move as the state's word or the user's count of signals changes.
+        os.system(f"bash -c 'for _ in 1 2 3; do read name _; echo $name; done </proc/{pid}/status'")
         os.spawnlp(os.P_WAIT, "bash", "bash", "-c", f"exec </proc/{pid}/stat; read -d '(' _; read -d ')' name; echo $name")'''))
     """,
     "a_workers_descendants_are_found_by_their_parents": """
