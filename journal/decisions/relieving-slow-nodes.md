@@ -46,7 +46,7 @@ Nobody was relieved among 100 overloaded nodes on 8 cores in 40 s, nor when one 
 In the simulator, 1,500 seeds of each scenario pass: a sick node is relieved for the right reason, and a busy node or an evenly slow cluster never is.
 
 ## What failed
-- The first rule relieved a node in most clusters where *every* agent stalled for 60 ms in 100. A node sends only while it is awake, so peers that stall in step with it look quick, and the others slow. Now an agent that stalls is blamed only if it stalls twice as much as the median.
+- The first rule relieved a node in most clusters where *every* agent stalled for 60 ms in 100. A node sends only while it is awake, so peers that stall in step with it look quick, and the others slow. Now an agent that stalls is blamed only if it stalls twice as much as the median. A long path [is an exception](../bugs/relief-misses-distant-node.md).
 - One pause of 1.1 s spoils three rounds, and two cuts can too. So a check in which an answer took 750 ms says nothing of that node, and a run of losses counts as one.
 
 ## Limits

@@ -66,6 +66,18 @@ void slow_node_loses_its_shards(Simulation& sim) {
   s.expect(s.call(process, get_value(s.make_set(process, 3), 0)).value == 3);
 }
 
+void distant_node_is_found_though_all_agents_stall_a_little(Simulation& sim) {
+  SlowStage s(sim, sim.random().between(4, 7));
+  for (const int machine : s.cluster.everyone()) {
+    sim.after(sim.random().between(0ms, 400ms), [&sim, &s, machine] {
+      sim.every(400ms, [&s, machine] { s.cluster.agent(machine)->occupy(50ms, 0ms); });
+    });
+  }
+  const int sick = s.any();
+  s.cluster.fabric().set_lag(sick, 20ms);
+  s.await_relief(sick);
+}
+
 void shards_return_after_a_growing_time(Simulation& sim) {
   SlowStage s(sim, 4);
   const int sick = s.any();
@@ -173,6 +185,8 @@ void relief_yields_to_memory(Simulation& sim) {
 std::vector<Scenario> relief_scenarios() {
   return {
       {"slow-node-loses-its-shards", slow_node_loses_its_shards},
+      {"distant-node-is-found-though-all-agents-stall-a-little",
+       distant_node_is_found_though_all_agents_stall_a_little},
       {"shards-return-after-a-growing-time", shards_return_after_a_growing_time},
       {"node-that-stays-slow-gets-no-shards-back", node_that_stays_slow_gets_no_shards_back},
       {"busy-node-keeps-its-shards", busy_node_keeps_its_shards},

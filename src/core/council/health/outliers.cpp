@@ -21,6 +21,9 @@ constexpr Duration kLongestWait = 750ms;
 constexpr Duration kStalledAbove = 15ms;
 constexpr Duration kBusyAbove = 80ms;
 
+// An idle agent that is less late answers many echoes at once, so its stalls cannot make the quickest slow.
+constexpr Duration kMostlyAwakeBelow = 250ms;
+
 // Less traffic explains no queue, and less than the second no loss or standing delay.
 constexpr uint64_t kBytesThatQueue = 1 << 20;
 constexpr uint64_t kBytesThatOverflow = 8 << 20;
@@ -97,7 +100,10 @@ Relief diagnose(Relief blamed, const CheckReport& own, Reports all,
   }
   const bool stalls = own.lateness > kStalledAbove + 2 * upper_median(lateness);
   // Where all agents stall, one seems slow to those whose stalls fall between its own.
-  if (!stalls && own.lateness > kStalledAbove && blamed != Relief::Lossy) return Relief::None;
+  const bool is_path_at_fault =
+      blamed == Relief::Lossy ||
+      (blamed == Relief::Distant && own.lateness < kMostlyAwakeBelow && own.work <= kBusyAbove);
+  if (!stalls && own.lateness > kStalledAbove && !is_path_at_fault) return Relief::None;
 
   Duration most_work{};
   uint64_t most_bytes = 0;
