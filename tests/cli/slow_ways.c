@@ -88,12 +88,28 @@ static void serve(void) {
   }
 }
 
+static void send_to_itself(void) {
+  requests = msgget(IPC_PRIVATE, 0600);
+  for (message.type = REQUEST;;) {
+    msgsnd(requests, &message, sizeof message.from, 0);
+    msgrcv(requests, &message, sizeof message.from, 0, 0);
+  }
+}
+
+static void flood(void) {
+  static long large[1024] = {REQUEST};
+  requests = msgget(IPC_PRIVATE, 0600);
+  for (;;) msgsnd(requests, large, sizeof large - sizeof *large, 0);
+}
+
 int main(int argc, char** argv) {
   if (argc != 2) return 2;
   set = semget(IPC_PRIVATE, 1, 0600);
   puts("slow");
   fflush(stdout);
   if (strcmp(argv[1], "master") == 0) serve();
+  if (strcmp(argv[1], "send") == 0) send_to_itself();
+  if (strcmp(argv[1], "flood") == 0) flood();
   if (strcmp(argv[1], "lock") == 0) {
     change(1);
     fork_workers(take_turns);

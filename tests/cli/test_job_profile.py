@@ -58,6 +58,15 @@ def test_a_masters_serial_calls_are_named():
         await_profile(slow, "master", "a master that makes its calls one after another", "Hand out larger tasks")
 
 
+def test_a_full_queue_is_named(cluster):
+    await_profile(cluster, "flood", "The queue is full")
+
+
+def test_sends_that_are_only_slow_are_not_blamed_on_a_full_queue():
+    with LocalCluster(3, ["--delay-ms", 25]) as slow:
+        await_profile(slow, "send", "The queue had room")
+
+
 def test_a_status_page_is_named(cluster):
     for node in range(3):
         assert read_line(cluster.start(node, [HELPERS / "counters", 9, 64 * node], **PIPES).stdout) == "counting"

@@ -59,6 +59,8 @@ Json describe(const sysv::ObjectStatus& object, const ClusterMap& map) {
           {"adjustment", holder.adjustment},
       });
     }
+  } else if (const auto* queue = std::get_if<sysv::QueueStatus>(&object.detail)) {
+    json["half_full"] = 2 * std::max(queue->bytes, queue->messages) >= queue->capacity;
   } else if (const auto* segment = std::get_if<sysv::SegmentStatus>(&object.detail)) {
     json["storage"] = segment->info.id;
     json["lazy"] = is_lazy(segment->info.id);

@@ -113,7 +113,13 @@ Advice advise_on_sleep(const Json& row) {
     return {"At a barrier, all wait for the slowest, and at a lock, for its holder.",
             "Shorten the waits above, or do more work between two barriers."};
   }
-  if (cause == "send") return {"The queue is full.", "Speed up its receivers, or raise the limit `msgmnb`."};
+  if (cause == "send" && row.at("seen_to_fill"))
+    return {"The queue is full.", "Speed up its receivers, or raise the limit `msgmnb`."};
+  if (cause == "send") {
+    return {
+        "The queue had room whenever the profile looked, so a distant or busy node may be slowing the sends.",
+        "Send fewer, larger messages. `keyspan blocked` shows any sender that does wait for room."};
+  }
   if (!row.contains("waker"))
     return {"The other processes have yet to finish some work.",
             "Shorten the waits above, or even out the work."};

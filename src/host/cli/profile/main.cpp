@@ -143,7 +143,7 @@ void profile_a_run(const Options& options) {
                            std::clamp(watch.watched() / 8, kShortestWindow, kLongestWindow));
     watch.add(std::exchange(last, {}));
     // The job removes its objects before it ends. A listing asks every shard, so they get rarer.
-    if (watch.watched() >= next_naming && watch.summary().has_new_objects()) {
+    if (watch.watched() >= next_naming && watch.summary().needs_listing()) {
       watch.name_objects();
       next_naming = 2 * watch.watched();
     }

@@ -143,7 +143,7 @@ void Summary::add(const Seen& seen, const profile::WallTime& wall) {
   const auto waits_for = [&](Cause cause, int32_t object) -> Waits& {
     const auto [entry, is_new] =
         waits_.try_emplace({process.command, cause, cause == Cause::Save ? -1 : object});
-    has_new_objects_ |= is_new;
+    needs_listing_ |= is_new;
     return entry->second;
   };
   for (const profile::Tally& tally : process.tallies) {
@@ -162,6 +162,8 @@ void Summary::add(const Seen& seen, const profile::WallTime& wall) {
     if (tally.cause != Cause::Handler) known.in_calls += tally.seconds - tally.asleep;
     if (tally.cause == Cause::Post || tally.cause == Cause::Send)
       wakers_[{tally.cause, tally.object}][process.pid] += tally.count;
+    needs_listing_ |=
+        tally.cause == Cause::Send && tally.asleep > 0 && !filled_queues_.contains(tally.object);
   }
   for (const auto& [set, turns] : turns_at_locks(process)) waits_for(Cause::Take, set).turns += turns;
   for (const profile::Rewrite& rewrite : process.rewrites)
@@ -197,10 +199,11 @@ void Summary::keep(std::vector<Sampled>& samples, Sampled sample) {
 }
 
 void Summary::name(const Json& objects) {
-  has_new_objects_ = false;
+  needs_listing_ = false;
   for (const Json& object : objects) {
     objects_[{object.at("kind"), object.at("id")}] = {{"key", object.at("key")},
                                                       {"space", object.at("space")}};
+    if (object.value("half_full", false)) filled_queues_.insert(object.at("id").get<int32_t>());
   }
 }
 
@@ -332,6 +335,7 @@ Json Summary::wait_row(const Row& key, const Waits& waits, Symbols& symbols) con
       row["which"].push_back(which->first);
     row["which_count"] = waits.by_which.size();
     describe_wakers(cause, id, waits, row);
+    if (cause == Cause::Send) row["seen_to_fill"] = filled_queues_.contains(id);
   }
   for (const auto* pid : longest(waits.by_pid, kMostListed, std::identity())) {
     row["processes"].emplace_back(process(pid->first))["seconds"] = pid->second;

@@ -21,9 +21,10 @@ class Summary {
   void add(const std::vector<Seen>& job, Duration length);
 
   bool is_full() const;
-  bool has_new_objects() const { return has_new_objects_; }  // since name()
+  bool needs_listing() const { return needs_listing_; }  // for what has come since name()
 
-  // Remembers the keys in a listing of objects, which may be gone by the end.
+  // Remembers the keys in a listing of objects, which may be gone by the end, and which queues are half full.
+  // A sleep is only a guess from a call's length, so a long send alone does not show a full queue.
   void name(const Json& objects);
 
   // What `keyspan profile --json` prints, with the `rows` waits that took most of the job's wall time, the
@@ -115,7 +116,8 @@ class Summary {
   std::map<std::pair<int32_t, int64_t>, Page> pages_;
   std::map<std::pair<std::string, int32_t>, Json> objects_;
   std::set<Modules> modules_;
-  bool has_new_objects_ = false;
+  std::set<int32_t> filled_queues_;
+  bool needs_listing_ = false;
 };
 
 }  // namespace keyspan::cli
