@@ -515,6 +515,9 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md), [on 0.5.0's](
 | [release-passes-slow-aio](bugs/release-passes-slow-aio.md) | A release passes a written page that stays pinned |
 | [release-storm-expels](bugs/release-storm-expels.md) | Many releases at once got a node expelled |
 | [released-pages](bugs/released-pages.md) | A crash lost pages that a program had finished and announced |
+| [relief-misses-distant-node](bugs/relief-misses-distant-node.md) | A distant node kept its shards while all agents were a little late |
+| [profile-blames-full-queue](bugs/profile-blames-full-queue.md) | A profile blamed slow sends on a full queue |
+| [hung-file-server-stops-voter](bugs/hung-file-server-stops-voter.md) | A hung file server can stop a voter that joins (open) |
 | [relief-moves-tests-shards](bugs/relief-moves-tests-shards.md) | Tests' brief cuts got their victim relieved |
 | [remote-cmdline-has-no-end](bugs/remote-cmdline-has-no-end.md) | Seeking the end of another node's `cmdline` gave EINVAL |
 | [remote-drain-waits](bugs/remote-drain-waits.md) | A drain from another node waited for ever on a stuck last save |
