@@ -20,7 +20,7 @@ from pathlib import Path
 
 import pytest
 from localcluster import BareKernel, LocalCluster, eventually
-from support import PairedCluster, log, runs_no_further
+from support import PairedCluster, log, runs_no_further, state
 
 VICTIM, OBSERVER = 3, 0
 KEYS = itertools.count(1)
@@ -178,22 +178,29 @@ class World:
     @contextlib.contextmanager
     def overtaking(self, call):
         """The victim dies with this call on its way, and the body runs before that call arrives."""
-        with self.slow(seconds=0.2):
-            self.victim.begin(call)
-            self.victim.await_call()
-            time.sleep(0.02)
+        with self.slow(seconds=0.2, first=lambda: self.set_off(call)):
             self.victim.kill()
             yield
 
+    def set_off(self, call):
+        self.victim.begin(call)
+        self.victim.await_call()
+        time.sleep(0.02)
+
     @contextlib.contextmanager
-    def slow(self, seconds=0.1, fault=("cut", VICTIM), cure=("heal",)):
+    def slow(self, seconds=0.1, fault=("cut", VICTIM), cure=("heal",), first=lambda: None):
+        """The fault ends by itself, since the body may wait for that. Its time starts once `first` has returned."""
         if not self.is_cluster:
+            first()
             yield
             return
         self.machines.drill(*fault)
         heal = threading.Timer(seconds, self.machines.drill, cure)
-        heal.start()
         try:
+            try:
+                first()
+            finally:
+                heal.start()
             yield
         finally:
             heal.join()
@@ -319,10 +326,15 @@ def test_an_attach_on_its_way_never_shows_after_its_threads_end(world):
     id = world.segment()
     assert world.victim(f"shmat({world.segment()})") == 0
     status = f"(nattch({id}), last_pid({id}), field(libc.shmctl, {id}, STAT, 56))"
-    with world.slow(seconds=0.2):
+
+    def kill_in_attach():
         world.victim.begin(f"shmat({id})")
         time.sleep(0.05)
-        world.victim.kill()
+        world.victim.signal(signal.SIGKILL)
+        eventually(lambda: state(world.victim.host_pid) != "R", pause=0.001)  # it has acted on the signal
+
+    with world.slow(seconds=0.15, first=kill_in_attach):
+        assert world.victim.result() == "ended"
         world.observer.begin(f"set(watch(lambda: {status}, seconds=0.7))")
     assert world.observer.result() == {(0, 0, 0)}
 
@@ -458,10 +470,7 @@ def test_a_dead_sleeper_takes_nothing(world):
 @pytest.mark.parametrize("machines", ["cluster"], indirect=True)
 def test_a_call_on_its_way_changes_no_value_after_its_threads_end(world, call, end):
     id = world.set(0)
-    with world.slow(seconds=0.2):
-        world.victim.begin(call.format(id=id))
-        world.victim.await_call()
-        time.sleep(0.02)
+    with world.slow(seconds=0.2, first=lambda: world.set_off(call.format(id=id))):
         end(world.victim)
         seen = world.observer(f"semctl({id}, GETVAL)")
     assert world.spawn(VICTIM)(f"semctl({id}, GETVAL)") == seen
@@ -475,10 +484,7 @@ def test_a_call_on_its_way_changes_no_value_after_its_threads_end(world, call, e
 @pytest.mark.parametrize("machines", ["cluster"], indirect=True)
 def test_a_send_on_its_way_adds_no_message_after_its_threads_end(world, end):
     id = world.make("libc.msgget({key}, 0o1600)")
-    with world.slow(seconds=0.2):
-        world.victim.begin(f"msgsnd({id})")
-        world.victim.await_call()
-        time.sleep(0.02)
+    with world.slow(seconds=0.2, first=lambda: world.set_off(f"msgsnd({id})")):
         end(world.victim)
         world.observer(f"msgrcv({id}, NOWAIT)")
     assert world.spawn(VICTIM)(f"msgrcv({id}, NOWAIT)") == "ENOMSG"

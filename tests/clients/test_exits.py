@@ -293,7 +293,14 @@ def test_an_exit_announces_no_unsaved_page(world, news):
     assert victim(f"semop({lock}, {HOLD})" if news == "undo" else f"shmat({segment})") == 0
     fill = f"ctypes.memset({writer(f'libc.shmat({segment}, None, 0)')}, os.urandom(1)[0], {PAGES * 4096})"
     writer(f"{fill}, in_thread(lambda: all({fill} for _ in iter(lambda: time.sleep(0.001), 0)))")
-    before = saved()
+
+    def dirty_all():
+        """Returns the count of saves, if it stayed the same meanwhile. A slow writer's pages can be saved for being quiet."""
+        count = saved()
+        writer(fill)
+        return [count] if saved() == count else []
+
+    [before] = eventually(dirty_all)
     victim.runner.send_signal(signal.SIGSTOP)
     victim.signal(signal.SIGKILL)
     if news == "undo":

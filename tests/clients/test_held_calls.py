@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from localcluster import BIN, BareKernel, LocalCluster, eventually, run_checked
 from support import PairedCluster, program_of, state
-from test_ends import OBSERVER, VICTIM, Puppet, World, machines, taking, world  # noqa: F401 (fixtures)
+from test_ends import OBSERVER, VICTIM, Puppet, World, machines, needs_a_brief_cut, taking, world  # noqa: F401 (fixtures)
 
 HELD = BIN.parent / "tests/clients/held"
 every_case = pytest.mark.parametrize("case", ["jump", "nested", "fork", "context", "pending", "group", "jail", "place", "socket"])
@@ -105,6 +105,7 @@ def test_no_call_takes_effect_after_its_thread_is_seen_to_leave_it(world, number
 
 @on_a_cluster
 @pytest.mark.parametrize("kind", ["message", "value"])
+@needs_a_brief_cut
 def test_a_sleeper_that_is_killed_from_outside_keeps_what_it_was_served(world, kind):
     take, give, left = taking(world, kind)
     world.victim.begin(take)
@@ -284,7 +285,9 @@ def test_no_write_of_a_message_outlasts_its_nodes_expulsion(tmp_path):
         agent = int((cluster.directory / f"node{VICTIM}/agent.pid").read_text().split()[0])
 
         def is_writing():
-            return "userfault" in run_checked(["ps", "-L", "-o", "wchan:30", "-p", agent]).stdout
+            while True:  # ps can take much of the paused node's lease
+                with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # a thread has ended
+                    return any("userfault" in place.read_text() for place in Path(f"/proc/{agent}/task").glob("*/wchan"))
 
         buffer = world.victim(attach)
         cluster.drill("pause", 2)

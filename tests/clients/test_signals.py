@@ -107,7 +107,7 @@ def test_signals_act_as_on_linux(cluster, case, linking):
 
 
 def test_a_timer_on_a_processor_clock_ends_no_sleep(cluster):
-    assert cluster.run(0, [SLEEPER, "long-clock"], check=False).stdout == ""
+    assert cluster.run(0, [SLEEPER, "long-clock"], check=False, timeout=1200).stdout == ""
 
 
 def test_a_handler_and_an_unused_inline_call_leave_a_program_untraced(cluster, tmp_path):

@@ -32,7 +32,10 @@ static long call(char kind, int id) {
   return kind == 's' ? msgsnd(id, message, 4, 0) : semop(id, &(struct sembuf){0, 1, 0}, 1);
 }
 
+static volatile int is_idle;
+
 static void* idle(void* unused) {
+  is_idle = 1;
   while (pause() < 0) continue;
   return unused;
 }
@@ -95,6 +98,7 @@ int main(int count, char** words) {
   sigaction(SIGALRM, &(struct sigaction){.sa_handler = jump, .sa_flags = SA_RESETHAND}, NULL);
   if (*words[2] == 'p') timer_create(CLOCK_MONOTONIC, NULL, &timer);
   if (*words[1] == 's') pthread_create(&(pthread_t){0}, NULL, idle, NULL);  // so the tracer makes the call
+  while (*words[1] == 's' && !is_idle) usleep(1000);  // a thread that starts takes any pending signal
   call(*words[1], 0x7fff0000);
   if (*words[1] == 'b') {
     post_beside_two_timers(id);
