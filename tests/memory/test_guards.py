@@ -3,6 +3,7 @@
 import signal
 import subprocess
 
+from localcluster import eventually
 from puppet import Puppet
 
 SHM_RDONLY = 0o10000
@@ -55,7 +56,7 @@ def test_a_read_only_attachment_cannot_change_the_segment(cluster):
     for page in (0, 3000):
         if reader.ask("raw-make-writable", page) == 0:
             reader.ask("store", page, 6)
-            assert "read-only attachment" in reader.errors()
+            eventually(lambda: "read-only attachment" in reader.errors())
     for other in (writer, Puppet(cluster, 1)):
         assert [other.ask("load", 0), other.ask("load", 3000)] == [5, 0]
 
