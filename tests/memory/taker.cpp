@@ -34,7 +34,7 @@ struct Shared {
 };
 
 constexpr int kEnoughCrossings = 20;
-constexpr int kEnoughInOrder = 60;
+constexpr int kEnoughInOrder = 24;  // by chance, each is one in three at best
 constexpr int kEnoughVisits = 10;
 
 // Returns whether another turn is needed.
@@ -113,7 +113,7 @@ void use_spin_lock_in_order(int node) {
     if (global->turns_in_order < kEnoughInOrder)
       global->turns_in_order = in_order ? global->turns_in_order + 1 : 0;
     again = global->turns_in_order < kEnoughInOrder;
-    usleep(1000);
+    usleep(3000);  // the last holder has three of these to get a core and join the queue
   }
 }
 
