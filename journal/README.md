@@ -960,6 +960,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md), [on 0.5.0's](
 - [Totals left out lost shards in silence](bugs/space-list-in-loss.md)
 - [`SEM_INFO` and its like gave too low a count while a shard was lost](bugs/totals-omit-lost-shards.md)
 - [A receiver took messages that it could not store](bugs/inbox-page-loses-messages.md)
+- [An agent waited for a lock of the kernel until it was expelled](bugs/hooks-stall-the-agent.md)
 - [A process died of SIGBUS before it was told why](bugs/sigbus-outruns-its-line.md)
 - [A sleeper that was offered a turn lost the lock, and took the page](bugs/chosen-loser-takes-right.md)
 - [A sleeper that was stopped in a cut took a later message](bugs/stopped-sleeper-takes-later.md)

@@ -202,6 +202,17 @@ def log(cluster, node):
     return (cluster.directory / f"node{node}/log").read_text()
 
 
+def count_late_hooks(cluster):
+    """How often an agent has gone on without the hooks that a process's silence needs. Waits until they have come."""
+
+    def count(words):
+        return sum(log(cluster, node).count(words) for node in range(cluster.nodes))
+
+    late = count("slow to attach hooks")
+    eventually(lambda: count("the wait for hooks is over") >= late)
+    return late
+
+
 def child_named(parent, name):
     children = Path(f"/proc/{parent}/task/{parent}/children").read_text().split()
     [child] = [int(pid) for pid in children if Path(f"/proc/{pid}/comm").read_text() == f"{name}\n"]

@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 from localcluster import BIN
+from support import count_late_hooks
 
 TELLER = BIN / "memory_teller"
 NODE, PAGES = 3, 512
@@ -35,7 +36,12 @@ def test_a_crash_loses_no_page_whose_writer_told_of_it_before_a_release(waiting)
 
 
 def test_a_release_leaves_out_a_process_that_has_told_nobody(cluster):
-    assert write_and_release(cluster, 1, "inspection") < PAGES
+    for key in range(1, 11):
+        late = count_late_hooks(cluster)
+        saved = write_and_release(cluster, key, "inspection")
+        if saved < PAGES or count_late_hooks(cluster) == late:
+            break
+    assert saved < PAGES
 
 
 @pytest.mark.parametrize("way", ["answered-call", "store-by-call", "store-by-file"])

@@ -21,6 +21,7 @@
 #include "agent/watchdog.h"
 #include "os/scheduling.h"
 #include "os/workers.h"
+#include "programs/stamp.h"
 #include "transport/gcm_key.h"
 
 namespace keyspan::agent {
@@ -104,6 +105,10 @@ int serve(const Config& config, bool is_installed) {
   }
   const os::Fd lock = claim_run_dir(config.run_dir);
   if (is_installed) show_the_way(config.run_dir);
+
+  // Before the node has a lease to keep, since these can wait for seconds for locks of the whole machine.
+  warden::load_bpf_programs();
+  programs::CredentialStamp::load();
 
   os::EventLoop loop;
   std::optional<Watchdog> watchdog;  // outlives the agent, whose end may hang too

@@ -36,6 +36,8 @@ void set_real_time(pid_t thread, bool is_on) {
 
 GateLine::GateLine(int file) : file_(file) { probe(); }
 
+void GateLine::load() { probe(); }
+
 GateLineCall GateLine::look(uint64_t page) const {
   probe().call->page = page;
   probe().call->file = file_;

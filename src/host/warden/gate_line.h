@@ -15,6 +15,8 @@ class GateLine {
   // `file` is the gate's. Throws, with a remedy, if the kernel refuses BPF.
   explicit GateLine(int file);
 
+  static void load();
+
   GateLineCall look(uint64_t page = 0) const;
 
   // A thread keeps the others waiting until it gets a core, both as its turn comes and as it ends. So if any

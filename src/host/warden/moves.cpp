@@ -16,6 +16,11 @@ std::atomic<uint64_t>* map_position(int ring, int page, int access) {
 
 }  // namespace
 
+const MoveWatch& MoveWatch::load() {
+  static const MoveWatch only;
+  return only;
+}
+
 MoveWatch::MoveWatch()
     : object_(moves),
       link_(os::must(bpf_raw_tracepoint_open("cgroup_attach_task", object_.program("on_move")),

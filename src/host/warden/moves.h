@@ -14,12 +14,15 @@ namespace keyspan::warden {
 // The agent's part. Throws if the kernel refuses.
 class MoveWatch {
  public:
-  MoveWatch();
+  // It serves one warden after another. Old news only makes a warden look once more.
+  static const MoveWatch& load();
 
   // Readable after a move, until Moves::take().
   int ring() const { return object_.map("ring"); }
 
  private:
+  MoveWatch();
+
   bpf::Object object_;
   os::Fd link_;
 };

@@ -90,7 +90,7 @@ class Guards {
     control.wake_agent = wake_agent.get();
     control.fence = fence_.get();
     control.pid_cursor = pid_cursor_.get();
-    control.moves = moves_.ring();
+    control.moves = MoveWatch::load().ring();
     control.stray_search = StraySearch::load();
     control.guards_group = group_.get();
     warden_pid = os::must(clone_sharing_descriptors(0, control.warden), "cannot start the warden");
@@ -133,10 +133,15 @@ class Guards {
   os::Fd fence_ = make_timer(CLOCK_BOOTTIME);
   os::Fd pid_cursor_ = open_file("/proc/sys/kernel/ns_last_pid", O_RDWR);
   os::Fd group_ = open_guards_group();
-  MoveWatch moves_;
 };
 
 }  // namespace
+
+void load_bpf_programs() {
+  MoveWatch::load();
+  StraySearch::load();
+  GateLine::load();
+}
 
 class Warden::Impl {
  public:

@@ -32,6 +32,9 @@ void check_kernel();
 // Checks the kernel and then each requirement, and throws as the first that fails does.
 void check_machine();
 
+// Loads what every warden needs. Throws, with a remedy, if it cannot.
+void load_bpf_programs();
+
 // The shim that belongs with the running program: ../lib/libkeyspan.so from its directory.
 std::filesystem::path shim_path();
 

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <future>
+#include <memory>
 #include <random>
 #include <vector>
 
@@ -16,7 +18,8 @@ namespace keyspan::pager {
 // pages::Memory::begin_silence.
 //
 // Its hooks slow every system call of the machine by about 0.2 µs, so they are attached only while it is
-// used.
+// used. Both changes wait for a lock of the whole machine, which others can hold for longer than a lease. So
+// other threads make them, and no silence begins until all the hooks are in place.
 class SilenceWatch {
  public:
   SilenceWatch();
@@ -28,7 +31,7 @@ class SilenceWatch {
 
   // Detaches the hooks if nobody has asked for long.
   void sweep(Time now);
-  bool is_attached() const { return !hooks_.empty(); }
+  bool needs_sweeps() const { return !hooks_.empty() || attaching_.valid(); }
 
  private:
   struct Watched {
@@ -37,14 +40,17 @@ class SilenceWatch {
     uint64_t skips = 0;
   };
 
-  bool attach();
+  void attach();
+  void adopt_hooks(Time now);
   uint64_t count_skips() const;
   bool passes(int check, uint64_t memory);
 
-  bpf::Object object_;
-  int check_threads_ = object_.program("check_threads");
-  int check_isolation_ = object_.program("check_isolation");
-  SilenceCall* call_ = object_.map_call<SilenceCall>();
+  std::shared_ptr<const bpf::Object> object_;
+  int check_threads_ = object_->program("check_threads");
+  int check_isolation_ = object_->program("check_isolation");
+  SilenceCall* call_ = object_->map_call<SilenceCall>();
+  std::future<std::vector<CallHook>> attaching_;
+  bool is_late_ = false;
   std::vector<CallHook> hooks_;                                  // all or none
   uint64_t last_mark_ = uint64_t{std::random_device()()} << 32;  // unlike other agents'
   Time used_;
