@@ -83,6 +83,7 @@ class LoneWarden final : public os::Task {
 int main(int argc, char** argv) {
   if (argc != 3) return 2;
   spdlog::set_level(spdlog::level::off);
+  keyspan::warden::load_bpf_programs();  // before the lease begins
   keyspan::os::EventLoop loop;
   keyspan::LoneWarden warden(loop, argv[1], std::chrono::milliseconds(std::stoi(argv[2])));
   loop.run(warden);
