@@ -248,6 +248,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [Where the imaging job's time goes on 150 machines](measurements/where-the-time-goes.md)
 - [150 machines, after the work on calls and pages](measurements/150-machines-again.md)
 - [The headline table after the work on calls and pages](measurements/headline-after-the-work-on-calls.md)
+- [The release check of 0.8.0](measurements/release-check-of-0.8.0.md)
 
 ## Bugs
 
