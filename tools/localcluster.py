@@ -68,12 +68,12 @@ def stop(process: subprocess.Popen[str]) -> None:
         process.wait()
 
 
-def ask_agent(run_dir: Path, command: str) -> Any:
+def ask_agent(run_dir: Path, command: str, **fields: int) -> Any:
     """The answer of the agent that has its sockets in `run_dir`."""
     with socket.socket(socket.AF_UNIX) as agent:
         agent.settimeout(60)
         agent.connect(str(run_dir / "admin.sock"))
-        agent.sendall(json.dumps({"command": command}).encode() + b"\n")
+        agent.sendall(json.dumps({"command": command, **fields}).encode() + b"\n")
         return json.loads(agent.makefile().readline())
 
 

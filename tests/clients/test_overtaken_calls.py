@@ -129,12 +129,12 @@ def test_a_counted_sleeper_takes_nothing_after_its_handler(world):
 
 
 @contextlib.contextmanager
-def own_clocks(folder, monkeypatch, kind=World):
+def own_clocks(folder, monkeypatch, kind=World, nodes=4, *options):
     """A world in which each agent adds the file `clock` of its own folder to its wall clock."""
     monkeypatch.setenv("LD_PRELOAD", str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))))
     for name, value in ("TIMESTAMP_FILE", "clock"), ("NO_CACHE", "1"), ("DONT_FAKE_MONOTONIC", "1"):
         monkeypatch.setenv(f"FAKETIME_{name}", value)
-    with configured(folder, 4, "lease_ms = 60000\n") as cluster:
+    with configured(folder, nodes, "lease_ms = 60000\n", *options) as cluster:
         monkeypatch.delenv("LD_PRELOAD")
         yield kind(cluster, folder)
 

@@ -7,40 +7,54 @@ import subprocess
 import time
 
 import pytest
-from localcluster import BIN, LocalCluster, eventually
-from stage import PROGRAMS, Stage, answers, heavy, stage
+from localcluster import BIN, LocalCluster, ask_agent, eventually
+from stage import LONG_LEASE, PROGRAMS, Stage, answers, heavy, stage
 from support import PairedCluster, comes_true, configured, set_clock
 from test_ends import VICTIM
 from test_overtaken_calls import own_clocks
 
 
+VOTER, CALLERS = 0, (1, 2, 4)
+
+
 def test_receivers_that_block_during_a_failover_keep_their_order(tmp_path):
     for _ in range(3):
-        with stage(tmp_path) as world:
-            block_during_failover(world)
+        with configured(tmp_path, 5, LONG_LEASE, "--voters", 1) as cluster:
+            block_during_failover(Stage(cluster, tmp_path), gap=0)
 
 
-def block_during_failover(world):
-    queue = world.queue(lambda chain: chain[0] == VICTIM)
-    receivers = [world.spawn(node) for node in (0, 1, 2) * 2]
-    world.machines.drill("crash", VICTIM)
-    for receiver in receivers:
+def block_during_failover(world, gap):
+    """The only voter is paused until every call is with its agent, so that the failover waits for them."""
+    cluster = world.machines
+    queue = world.queue(lambda chain: chain[0] == VICTIM and VOTER not in chain)
+    receivers = [(node, world.spawn(node)) for node in CALLERS * 2]
+    for _, receiver in receivers:
+        assert receiver(f"msgrcv({queue}, NOWAIT)") == "ENOMSG"  # so that its next wait is no part of a first call
+    cluster.drill("pause", VOTER)
+    cluster.drill("crash", VICTIM)
+    for node, receiver in receivers:
         receiver.begin(f"msgrcv({queue})")
-        receiver.await_call()
-        time.sleep(0.02)
-    for receiver in receivers:
+        eventually(lambda: str(receiver.pid) in callers_on(cluster, node))
+        time.sleep(gap)
+    cluster.drill("resume", VOTER)
+    for _, receiver in receivers:
         world.settle(receiver)
     sizes = list(range(len(receivers)))
     for size in sizes:
         world.observer(f"msgsnd({queue}, size={size})")
-    assert [receiver.result() for receiver in receivers] == sizes
+    assert [receiver.result() for _, receiver in receivers] == sizes
+
+
+def callers_on(cluster, node):
+    return ask_agent(cluster.directory / f"node{node}/run", "callers", patience_ms=5).get(f"node{node}", {})
 
 
 @pytest.mark.parametrize("lead", ["+9", "-9"])
 def test_receivers_keep_their_order_in_a_failover_though_a_clock_is_wrong(tmp_path, monkeypatch, lead):
-    with own_clocks(tmp_path, monkeypatch, Stage) as world:
-        set_clock(world.machines, 0, lead)
-        block_during_failover(world)
+    """With no clock to trust, a call is placed late by its time on the way to the new head. The gaps outlast that."""
+    with own_clocks(tmp_path, monkeypatch, Stage, 5, "--voters", 1) as world:
+        set_clock(world.machines, CALLERS[0], lead)
+        block_during_failover(world, gap=0.25)
 
 
 def test_a_call_waits_on_a_minority_that_has_both_copies(tmp_path):

@@ -1,5 +1,6 @@
 """No handler costs a process its proofs, nor starts before the rights that its thread may never use are back."""
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -7,9 +8,11 @@ from pathlib import Path
 
 import pytest
 from localcluster import BareKernel, LocalCluster, eventually, run_checked
+from support import PIPES
 from weather import Weather
 
 PAGES, STEPS = 2048, 4
+HANDLED = 42  # ticker.c's status
 FOLDER = Path(__file__).parent / "handlers"
 
 
@@ -115,7 +118,31 @@ def test_a_crash_after_a_writer_has_told_leaves_nothing_stale_and_spares_other_p
 @pytest.mark.parametrize("threads", [1, 4])
 @pytest.mark.parametrize("way", ["exit", "again", "blocking", "lasting", "sandboxed", "sent", "nesting"])
 def test_repeats_of_a_signal_merge_while_its_handler_waits(slow_cluster, programs, way, threads, linking):
-    assert slow_cluster.run(0, [programs("ticker.c", linking), way, threads]).stdout == "handled\n"
+    assert slow_cluster.run(0, [programs("ticker.c", f"{linking} -Wl,-z,now"), way, threads], check=False).returncode == HANDLED
+
+
+def process_of(program):
+    for folder in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if (folder / "exe").samefile(program):
+                return folder
+
+
+def test_so_do_ticks_that_several_threads_take_while_their_tracer_is_late(slow_cluster, programs):
+    program = programs("ticker.c", "-static")
+    ticker = slow_cluster.start(0, [program, "cued", 4], **PIPES)
+    ticker.stdout.readline()
+    process = process_of(program)
+    tracer = int((process / "status").read_text().split("TracerPid:")[1].split()[0])
+    assert tracer != 0
+    eventually(lambda: all(") S " in each.read_text() for each in process.glob("task/*/stat")))
+    os.kill(tracer, signal.SIGSTOP)
+    try:
+        print(file=ticker.stdin, flush=True)
+        eventually(lambda: all(") t " in each.read_text() for each in process.glob("task/*/stat")))
+    finally:
+        os.kill(tracer, signal.SIGCONT)
+    assert ticker.wait(60) == HANDLED
 
 
 @pytest.mark.parametrize("way,options", [

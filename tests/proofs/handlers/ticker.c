@@ -1,17 +1,20 @@
-/* A signal keeps coming while its handler waits for a store's request to be withdrawn.
+/* A signal keeps coming while its handler waits for a store's request to be withdrawn. Exits with kHandled.
  * ticker WAY THREADS */
 #define _GNU_SOURCE
+#include <poll.h>
 #include <pthread.h>
 #include <sys/shm.h>
 #include <sys/wait.h>
 
 #include "handlers.h"
 
-enum { kPeriod = 30000, kNesting = 200 };
+enum { kPeriod = 30000, kNesting = 200, kHandled = 42 };
 static volatile int runs;
 static char* stack;
 
-static void finish(int number) { _exit(write(1, "handled\n", 8) < 0); }
+/* A one-shot handler that loses its processor dies of the next tick, on Linux too. So the first call of each
+ * ends that risk. A write would wake its reader, which can take the processor. */
+static void finish(int number) { _exit(kHandled); }
 static void go_again(int number) { sysv_signal(number, go_again), ++runs; }
 static void stop(int number) { ualarm(0, 0), runs = 3; }
 static void stop_and_reset(int number) { stop(number), signal(number, SIG_DFL); }
@@ -64,6 +67,7 @@ int main(int argc, char** argv) {
   } else if (is("lasting")) {
     pthread_create(&(pthread_t){0}, 0, tick_briefly, 0);
   } else {
+    if (is("cued") && write(1, "\n", 1) == 1) poll(&(struct pollfd){0, POLLIN}, 1, -1);
     ualarm(10000, is("nesting") ? kNesting : kPeriod);
   }
   page[0] = 2;
