@@ -14,7 +14,7 @@ foreach(program conformance conformance-static)
   string(REPLACE - . name ${program})
   keyspan_test(${name}.kernel CORES 2 COMMAND unshare --ipc $<TARGET_FILE:${program}>)
   keyspan_test(${name}.cluster CORES 4 COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/on_cluster.sh $<TARGET_FILE:${program}>)
-  set_tests_properties(${name}.cluster PROPERTIES COST 50)  # long, so they must not start last
+  set_tests_properties(${name}.cluster PROPERTIES TIMEOUT 1800 COST 50)  # long, so they must not start last
 endforeach()
 # The kernel adds up a user's locked segments over all IPC namespaces.
 set_tests_properties(conformance.kernel conformance.static.kernel PROPERTIES RESOURCE_LOCK locked_segments)

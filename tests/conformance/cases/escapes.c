@@ -159,7 +159,7 @@ static bool prints(const char* command, const char* format, int number) {
   return found;
 }
 
-CASE_WITHIN(tools, ipcs_and_ipcrm, 120) {
+CASE(tools, ipcs_and_ipcrm) {
   OK(AT(0, get_set(key(0), 1, kCreate)));
   OK(AT(1, get_queue(key(1), kCreate)));
   OK(AT(2, get_segment(key(2), 1, kCreate)));
@@ -174,7 +174,7 @@ CASE_WITHIN(tools, ipcs_and_ipcrm, 120) {
   FAILS(shmget(key(2), 0, 0), ENOENT);
 }
 
-CASE_WITHIN(tools, ipcs_lists_what_its_user_cannot_read, 120) {
+CASE(tools, ipcs_lists_what_its_user_cannot_read) {
   OK(AT(0, get_set(key(0), 1, IPC_CREAT | 0600)));
   OK(AT(1, get_queue(key(1), IPC_CREAT | 0600)));
   OK(AT(2, get_segment(key(2), 1, IPC_CREAT | 0600)));

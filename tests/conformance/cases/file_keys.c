@@ -54,7 +54,7 @@ CASE(ftok, one_path_on_private_file_systems) {
 }
 
 // More file systems than a key has room for, each with a file of the same inode number.
-CASE_WITHIN(ftok, keys_never_change, 120) {
+CASE(ftok, keys_never_change) {
   enum { kCount = 300 };
   static char paths[kCount][32];
   static key_t keys[kCount];

@@ -69,7 +69,7 @@ _Noreturn static int pester(pid_t pid, int cue) {
   for (;; usleep(20)) kill(pid, SIGWINCH);
 }
 
-CASE_WITHIN(interference, ignored_signals_disturb_no_thread, 120) {
+CASE(interference, ignored_signals_disturb_no_thread) {
   set = new_set(2);
   int cue[2];  // Not a semaphore, so that the main thread's first call meets the signals too.
   OK(socketpair(AF_UNIX, SOCK_STREAM, 0, cue));
@@ -92,7 +92,7 @@ static void* post(void* unused) {
 }
 
 // More threads than a node has pids, so their ids come round again.
-CASE_WITHIN(interference, short_lived_threads, 240) {
+CASE_WITHIN(interference, short_lived_threads, 600) {
   enum { kThreads = 9000 };
   set = new_set(1);
   ON(1) for (int i = 0; i < kThreads; i++) EQ(pthread_join(start(post), NULL), 0);

@@ -81,7 +81,7 @@ CASE(keys, default_limits) {
   CHECK(segments.shmmni == 4096 && segments.shmmin == 1);
 }
 
-CASE_WITHIN(keys, full_table, 120) {
+CASE(keys, full_table) {
   struct shm_info usage;
   OK(shmctl(0, SHM_INFO, (struct shmid_ds*)&usage));
   ON(0) for (int i = usage.used_ids + 1; i < 4096; i++) OK(get_segment(IPC_PRIVATE, 1, 0600));
@@ -150,7 +150,7 @@ static const Kind kKinds[] = {{make_set, control_set, SEM_INFO, SEM_STAT, SEM_ST
                               {make_segment, control_segment, SHM_INFO, SHM_STAT, SHM_STAT_ANY}};
 #define EACH_KIND(kind) for (const Kind*(kind) = kKinds; (kind) < kKinds + 3; (kind)++)
 
-CASE_WITHIN(keys, stat_finds_every_object, 120) {
+CASE(keys, stat_finds_every_object) {
   enum { kCount = 9 };
   Buffer buffer;
   EACH_KIND(kind) {

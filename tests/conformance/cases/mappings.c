@@ -51,7 +51,7 @@ CASE(mappings, shrunk_and_grown_in_place) {
   FAILS(msync(memory + 3 * PAGE, PAGE, MS_ASYNC), ENOMEM);
 }
 
-CASE_WITHIN(mappings, many, 120) {
+CASE(mappings, many) {
   enum { kViews = 400 };
   int segment = new_segment(PAGE);
   char* views[kViews];

@@ -37,7 +37,7 @@ CASE(memory, read_and_write) { check_file_io(0); }
 CASE(memory, direct_io) { check_file_io(O_DIRECT); }
 
 // While party 1 reads into the first half of a page, the others keep taking the page to write its last byte.
-CASE_WITHIN(memory, direct_read_into_a_contended_page, 60) {
+CASE(memory, direct_read_into_a_contended_page) {
   static _Alignas(PAGE) char block[PAGE];
   char *memory = shared(PAGE), *done = shared(PAGE);
   int file = scratch_file(O_DIRECT);
@@ -167,7 +167,7 @@ static Monitor* new_monitor(void) {
   return monitor;
 }
 
-CASE_WITHIN(memory, mutex, 60) {
+CASE(memory, mutex) {
   Monitor* monitor = new_monitor();
   for (int round = 0; round < kRounds; round++) {
     EQ(pthread_mutex_lock(&monitor->mutex), 0);
@@ -180,7 +180,7 @@ CASE_WITHIN(memory, mutex, 60) {
   EQ(monitor->count, kRounds * kParties);
 }
 
-CASE_WITHIN(memory, condition_variable, 60) {
+CASE(memory, condition_variable) {
   Monitor* monitor = new_monitor();
   for (int round = 0; round < kRounds; round++) {
     EQ(pthread_mutex_lock(&monitor->mutex), 0);
@@ -191,7 +191,7 @@ CASE_WITHIN(memory, condition_variable, 60) {
   }
 }
 
-CASE_WITHIN(memory, posix_semaphore, 60) {
+CASE(memory, posix_semaphore) {
   Monitor* monitor = new_monitor();
   for (int round = 0; round < kRounds; round++) {
     OK(sem_wait(&monitor->turns[me]));

@@ -49,7 +49,7 @@ static long stop_adding(Adder* adder) {
   return adder->additions;
 }
 
-CASE_WITHIN(memory_races, forks, 120) {
+CASE(memory_races, forks) {
   int segment;
   Adder adder = {new_counters(&segment)};
   start_adding(&adder);
@@ -65,7 +65,7 @@ CASE_WITHIN(memory_races, forks, 120) {
 }
 
 // Party 1 is nearly always inside a slow fork, with another thread writing, when the others take its pages.
-CASE_WITHIN(memory_races, pages_taken_during_a_fork, 120) {
+CASE(memory_races, pages_taken_during_a_fork) {
   const long ballast_size = 16384 * PAGE;
   int segment;
   Adder adder = {new_counters(&segment)};
@@ -88,7 +88,7 @@ CASE_WITHIN(memory_races, pages_taken_during_a_fork, 120) {
   EQ(adder.counters[0], adder.counters[1]);
 }
 
-CASE_WITHIN(memory_races, views_come_move_and_go, 120) {
+CASE(memory_races, views_come_move_and_go) {
   int segment;
   Adder adder = {new_counters(&segment)};
   const long size = kPages * PAGE;
@@ -106,7 +106,7 @@ CASE_WITHIN(memory_races, views_come_move_and_go, 120) {
   EQ(attachments(segment), kParties);
 }
 
-CASE_WITHIN(memory_races, system_calls_under_signals, 120) {
+CASE(memory_races, system_calls_under_signals) {
   char* memory = attach(new_segment(PAGE), 0);
   int ends[2];
   OK(pipe(ends));
@@ -121,7 +121,7 @@ CASE_WITHIN(memory_races, system_calls_under_signals, 120) {
   OK(setitimer(ITIMER_REAL, &(struct itimerval){0}, NULL));
 }
 
-CASE_WITHIN(memory_races, barrier, 120) {
+CASE(memory_races, barrier) {
   struct {
     pthread_barrier_t barrier;
     int rounds[kParties];

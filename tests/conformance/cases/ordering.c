@@ -11,7 +11,7 @@ static void spin_barrier(atomic_int* arrivals) {
   for (passed++; atomic_load(arrivals) < passed * kParties;) sched_yield();
 }
 
-CASE_WITHIN(ordering, a_fenced_store_comes_before_a_load, 120) {
+CASE(ordering, a_fenced_store_comes_before_a_load) {
   char* memory = attach(new_segment(4 * PAGE), 0);
   volatile int *flags[] = {(int*)memory, (int*)(memory + PAGE)}, *seen = (int*)(memory + 2 * PAGE);
   for (int round = 1; round <= 100; round++) {
@@ -26,7 +26,7 @@ CASE_WITHIN(ordering, a_fenced_store_comes_before_a_load, 120) {
   }
 }
 
-CASE_WITHIN(ordering, stores_are_seen_in_order, 120) {
+CASE(ordering, stores_are_seen_in_order) {
   enum { kLast = 1000 };
   char* memory = attach(new_segment(2 * PAGE), 0);
   volatile int *data = (int*)memory, *flag = (int*)(memory + PAGE);
@@ -42,7 +42,7 @@ CASE_WITHIN(ordering, stores_are_seen_in_order, 120) {
 }
 
 // The parties meet through pipes.
-CASE_WITHIN(ordering, strided_writes_are_published_by_a_pipe, 120) {
+CASE(ordering, strided_writes_are_published_by_a_pipe) {
   enum { kPages = 600 };
   char* memory = attach(new_segment(kPages * PAGE), 0);
   for (int round = 1; round <= 15; round++) {
@@ -54,7 +54,7 @@ CASE_WITHIN(ordering, strided_writes_are_published_by_a_pipe, 120) {
   }
 }
 
-CASE_WITHIN(ordering, a_reader_writer_lock, 120) {
+CASE(ordering, a_reader_writer_lock) {
   enum { kRounds = 50 };
   char* memory = attach(new_segment(2 * PAGE), 0);
   pthread_rwlock_t* lock = (pthread_rwlock_t*)memory;

@@ -43,7 +43,7 @@ static bool read_asynchronously(aio_context_t context, int file, char* buffer, l
 }
 
 // While party 1 reads into the first half of a page, the others keep taking the page to write its last byte.
-CASE_WITHIN(works_or_refused, asynchronous_direct_read, 60) {
+CASE(works_or_refused, asynchronous_direct_read) {
   static char expected[PAGE / 2];
   char *memory = attach(new_segment(PAGE), 0), *done = attach(new_segment(PAGE), 0);
   int direct = open(own_path(), O_RDONLY | O_DIRECT), buffered = OK(open(own_path(), O_RDONLY));

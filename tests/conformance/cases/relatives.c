@@ -243,7 +243,7 @@ static void* keep_calling(void* unused) {
   return unused;
 }
 
-CASE_WITHIN(process, fork_while_other_threads_are_in_calls, 120) {
+CASE(process, fork_while_other_threads_are_in_calls) {
   pthread_t threads[3];
   set = new_set(1);
   segment = new_segment(PAGE);

@@ -195,7 +195,7 @@ CASE(segments, moved_by_mremap) {
   EQ(attachments(segment), 0);
 }
 
-CASE_WITHIN(segments, moved_while_others_count, 60) {
+CASE(segments, moved_while_others_count) {
   int segment = new_segment(PAGE);
   char *memory = attach(segment, 0), *done = attach(new_segment(PAGE), 0);
   meet();

@@ -77,7 +77,7 @@ HELPER(attach_in_a_hole) {
 }
 
 // A stray mapping may fit above the hole, which is aligned to a huge page, so one try proves little.
-CASE_WITHIN(mappings, an_address_that_was_just_free, 60) {
+CASE(mappings, an_address_that_was_just_free) {
   int segment = new_segment(kHoleSize);
   for (int round = 0; round < 30; round++)
     EQ(reap(SPAWN(1, exec_helper("", "attach_in_a_hole", segment))), 0);
@@ -100,7 +100,7 @@ CASE(mappings, advice_keeps_every_view_coherent) {
 }
 
 // The others keep taking both pages, to write bytes that the transfers leave alone.
-CASE_WITHIN(memory, scattered_transfers_on_contended_pages, 60) {
+CASE(memory, scattered_transfers_on_contended_pages) {
   enum { kPart = 3000, kSize = 2 * kPart };
   char *memory = attach(new_segment(2 * PAGE), 0), *done = attach(new_segment(PAGE), 0);
   struct iovec parts[] = {{memory + 100, kPart}, {memory + PAGE + 100, kPart}};
@@ -187,7 +187,7 @@ static void race_two_locks(bool is_disturbed) {
   OK(AT(0, semctl(gate, 0, IPC_RMID)));
 }
 
-CASE_WITHIN(segments, one_of_two_locks_at_once_passes_the_limit, 120) { race_two_locks(false); }
+CASE(segments, one_of_two_locks_at_once_passes_the_limit) { race_two_locks(false); }
 
 CASE_WITHIN(segments, a_handler_leaves_the_loser_of_two_locks_unlocked, 300) { race_two_locks(true); }
 

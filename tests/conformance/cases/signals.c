@@ -105,7 +105,7 @@ static void start_signal_storm(void) {
   OK(setitimer(ITIMER_REAL, &(struct itimerval){{0, 500}, {0, 500}}, NULL));
 }
 
-CASE_WITHIN(signals, no_eintr_without_sleep, 120) {
+CASE(signals, no_eintr_without_sleep) {
   make_objects();
   start_signal_storm();
   for (int i = 0; i < 500; i++) {

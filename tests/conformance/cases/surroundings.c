@@ -75,7 +75,7 @@ static int reap_holder(const char* linking, const int* sets, int count, int repo
 }
 
 // The news of the death reaches the other parties by no route of System V's.
-CASE_WITHIN(bystander, waits_for_undo, 60) {
+CASE(bystander, waits_for_undo) {
   enum { kSets = 100 };
   int sets[kSets], report[2];
   for (int i = 0; i < kSets; i++) sets[i] = new_set(1);

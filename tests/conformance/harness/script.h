@@ -19,7 +19,9 @@
     register_case((Case){#topic "." #name, topic##_##name, seconds});        \
   }                                                                          \
   static void topic##_##name(void)
-#define CASE(topic, name) CASE_WITHIN(topic, name, 20)
+
+// A limit only ends a hang. On a busy machine a case can take ten times as long as on a quiet one.
+#define CASE(topic, name) CASE_WITHIN(topic, name, 120)
 
 #define HELPER(name)                                                                               \
   static int name(int argument);                                                                   \
