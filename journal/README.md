@@ -390,6 +390,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md), [on 0.5.0's](
 | [first-attach-ended-once](bugs/first-attach-ended-once.md) | The kernel can report the agent's hang-up ahead of its answer |
 | [quick-ticks-pile-up](bugs/quick-ticks-pile-up.md) | Quick ticks piled up on the stack of a handler that waited |
 | [late-tracer-doubles-one-shot](bugs/late-tracer-doubles-one-shot.md) | A late tracer let two threads take ticks for one one-shot handler |
+| [first-write-meets-next-tick](bugs/first-write-meets-next-tick.md) | A one-shot handler's first write waited for the agent, and met the next tick |
 | [chance-failures-handlers](bugs/chance-failures-handlers.md) | Chance failures in the proofs, conformance, differential, known and unit tests |
 | [group-signal-outruns-witness](bugs/group-signal-outruns-witness.md) | A signal for a worker's new group could miss its children |
 | [late-proofs-cost-misses](bugs/late-proofs-cost-misses.md) | Putting off proofs in critical sections put a program over its count |

@@ -8,16 +8,18 @@ A model ran these suites on crowded cores, which a BPF program on a timer froze 
 
 **Causes.**
 
-- The test was wrong. Its handler wrote to a pipe before it exited. That woke the reader, which could take the processor until the next tick. Linux kills such a program too. We did not reproduce CI's own case, so this is only its likeliest cause.
+- That handler's [write waited for the agent](first-write-meets-next-tick.md).
 - Static programs with threads met [a bug in the tracer](late-tracer-doubles-one-shot.md).
+- The test was wrong too. Its write woke the reader, which could take the processor until the next tick or signal. Linux kills such a program as well.
 
-**Fix.** The handler reports by its exit status, and the program binds its symbols as it starts. The periods and the delay are the same. These are deaths among runs of all 28 cases:
+**Fix.** Both bugs are fixed. The handler reports by its exit status, the program binds its symbols as it starts, and a new way makes a write that has no reader. The periods and the delay are the same. These are deaths among runs of the 28 older cases:
 
 | | On Linux | On Keyspan |
 |---|---|---|
 | before | 21 of 3,243 | 4 of 339 |
 | after | 0 of 2,234 | 0 of 662 |
 
+The new way and the dynamic cases of `again` and `blocking` also passed 1,281 runs of 1,281, with freezes of up to 120 ms.
 With the merging of one-shot repeats taken out, all 12 cases that use that handler fail.
 
 **What is left.** A program still dies if it loses its processor for half a period between the shim's last look at the clock and its handler's first system call.
@@ -52,4 +54,6 @@ We did not compare times on a quiet machine. A limit only ends a hang, so every 
 | the unit and differential tests, `proofs.claims` and the conformance suite on the bare kernel | 0 in one run |
 | `proofs.misses`, and the counts of misses in `proofs.handlers` | 0 in 5 and 8 runs |
 | `first_thread.c`, all passing ways | 0 of 420 |
-| the other tests of `known` | 0 in two to four runs |
+| the other tests of `known` | 0 in two to five runs |
+
+One run of `conformance.cluster` failed because its first node's agent was silent for 3.6 s, and was expelled. We did not trace that stall. Agents could then wait as long for the kernel's lock on tracepoints, which has since been fixed.

@@ -116,7 +116,7 @@ def test_a_crash_after_a_writer_has_told_leaves_nothing_stale_and_spares_other_p
 
 @pytest.mark.parametrize("linking", ["-pie", "-static"])
 @pytest.mark.parametrize("threads", [1, 4])
-@pytest.mark.parametrize("way", ["exit", "again", "blocking", "lasting", "sandboxed", "sent", "nesting"])
+@pytest.mark.parametrize("way", ["exit", "writing", "again", "blocking", "lasting", "sandboxed", "sent", "nesting"])
 def test_repeats_of_a_signal_merge_while_its_handler_waits(slow_cluster, programs, way, threads, linking):
     assert slow_cluster.run(0, [programs("ticker.c", f"{linking} -Wl,-z,now"), way, threads], check=False).returncode == HANDLED
 

@@ -3,6 +3,7 @@
 #define _GNU_SOURCE
 #include <poll.h>
 #include <pthread.h>
+#include <sys/resource.h>
 #include <sys/shm.h>
 #include <sys/wait.h>
 
@@ -18,6 +19,15 @@ static void finish(int number) { _exit(kHandled); }
 static void go_again(int number) { sysv_signal(number, go_again), ++runs; }
 static void stop(int number) { ualarm(0, 0), runs = 3; }
 static void stop_and_reset(int number) { stop(number), signal(number, SIG_DFL); }
+
+/* A write with no reader, which must not sleep either. */
+static void write_and_finish(int number) {
+  struct rusage before, after;
+  getrusage(RUSAGE_THREAD, &before);
+  const int has_failed = write(-1, "", 1) < 0;
+  getrusage(RUSAGE_THREAD, &after);
+  _exit(has_failed && after.ru_nvcsw == before.ru_nvcsw ? kHandled : 1);
+}
 
 /* Unmerged, the ticks of one wait would take megabytes. */
 static void measure(int number) {
@@ -48,10 +58,11 @@ static void* tick_briefly(void* unused) {
 int main(int argc, char** argv) {
   way = argv[1];
   stack = __builtin_frame_address(0);
+  if (write(-1, "", 1) >= 0) return 1; /* so that its code is mapped */
   volatile char* page = shmat(shmget(2, 4096, IPC_CREAT | 0600), 0, 0);
   (void)page[0];
   if (is("sandboxed")) enter_sandbox();
-  sysv_signal(SIGALRM, is("again") ? go_again : finish);
+  sysv_signal(SIGALRM, is("again") ? go_again : is("writing") ? write_and_finish : finish);
   if (is("blocking"))
     sigaction(SIGALRM, &(struct sigaction){.sa_handler = stop, .sa_flags = SA_RESETHAND}, 0);
   if (is("lasting")) signal(SIGALRM, stop_and_reset);

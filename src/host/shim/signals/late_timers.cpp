@@ -63,6 +63,10 @@ void set_unless_set(const Setting& late, Set set) {
 
 }  // namespace
 
+bool is_from_repeating_timer(const siginfo_t& info) {
+  return programs::is_from_timer(info) && !time_left(timer_of(info));
+}
+
 // One that repeats would lose its phase.
 bool can_put_off_timer(const siginfo_t& info) {
   return programs::is_from_timer(info) && !may_have_own_filter() && time_left(timer_of(info)) == 0;

@@ -14,6 +14,8 @@
 
 namespace keyspan::shim {
 
+bool is_from_repeating_timer(const siginfo_t& info);
+
 // For a signal that the thread has taken.
 bool can_put_off_timer(const siginfo_t& info);
 

@@ -34,6 +34,15 @@ bool reset(int signal, uintptr_t guard) {
   return true;
 }
 
+// A handler's first write would wait for the pager to list the attachments, and could meet the next tick. So
+// the guard waits for that instead. Unblocked, the ticks would pile up on the stack meanwhile.
+void fetch_listing(const siginfo_t& tick) {
+  if (!is_from_repeating_timer(tick)) return;
+  const SignalSet before = block(signal_bit(tick.si_signo));
+  has_segments();  // even if another thread has begun to read it
+  change_mask(SIG_SETMASK, before);
+}
+
 }  // namespace
 
 Shot::Shot(int signal) : signal_(signal), before_(shots[signal]) {}
@@ -42,7 +51,10 @@ bool Shot::fire(uintptr_t guard, const siginfo_t* info) const {
   const bool makes_calls = !may_have_own_filter();
   const bool may_merge = info != nullptr && programs::can_merge(*info) && !programs::is_for_one_thread(*info);
   if (before_ % 2 == 0) {
-    if (makes_calls && info != nullptr && is_guarded()) absorb_repeats(*info);
+    if (makes_calls && info != nullptr && is_guarded()) {
+      fetch_listing(*info);
+      absorb_repeats(*info);
+    }
     if (uint32_t seen = before_; !shots[signal_].compare_exchange_strong(seen, seen + (makes_calls ? 2 : 1)))
       return !may_merge;
     if (!makes_calls || reset(signal_, guard)) return true;
