@@ -43,7 +43,7 @@ def for_each_step(counted: Counts, steps: int) -> Counts:
     return {"steps": steps, "misses": misses, "trips": 2 * misses + visits, "bytes": counted["bytes_sent"] / steps}
 
 
-def plain(program: Program, size: float = 0.1, length: float = 0.06) -> Callable[[LocalCluster], Counts]:
+def plain(program: Program, size: float, length: float = 0.06) -> Callable[[LocalCluster], Counts]:
     def count(cluster: LocalCluster) -> Counts:
         shape = argparse.Namespace(binaries=PROGRAMS / "programs", size=size, length=length, seed=1, deal=None)
         commands = [cluster.command(*launch) for launch in launches(program, shape, NODES, RANKS_PER_NODE)]
@@ -71,11 +71,13 @@ def lazily(count: Callable[[LocalCluster], Counts]) -> Callable[[LocalCluster], 
     return lambda cluster: count(cluster.with_run_options("--saves", "lazy"))
 
 
+# With a tenth of its data, a silence gains this program no more than a stall can cost it.
+SIZES = {"scatter-alone": 1.0}
 PROGRAM_ROWS = {
     "imaging": whole(ImagingJob(workers=6, model_mb=8, shots=12, receivers=4, fork=True, binaries=PROGRAMS)),
     "depthmig": whole(DepthmigJob(workers=6, passes=2, shots=30, traces=30, sections=2, lines=2, binaries=PROGRAMS)),
     # Those of CONTENTION spin for a fixed time, so their counts are times.
-    **{program.name: plain(program) for program in SETS["all"] + HELD_OUT if program not in CONTENTION},
+    **{program.name: plain(program, SIZES.get(program.name, 0.1)) for program in SETS["all"] + HELD_OUT if program not in CONTENTION},
 }
 LAZY = ("depthmig", "stencil2d-zero", "stencil3d-zero", "stencil-fortran", "farm", "pipeline", "transpose")
 PROGRAM_ROWS |= {f"{name}-lazy": lazily(PROGRAM_ROWS[name]) for name in LAZY}
