@@ -965,6 +965,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md), [on 0.5.0's](
 - [`SEM_INFO` and its like gave too low a count while a shard was lost](bugs/totals-omit-lost-shards.md)
 - [A receiver took messages that it could not store](bugs/inbox-page-loses-messages.md)
 - [An agent waited for a lock of the kernel until it was expelled](bugs/hooks-stall-the-agent.md)
+- [Chance failures among the tests of memory, faults and counts](bugs/chance-failures-memory.md)
 - [A process died of SIGBUS before it was told why](bugs/sigbus-outruns-its-line.md)
 - [A sleeper that was offered a turn lost the lock, and took the page](bugs/chosen-loser-takes-right.md)
 - [A sleeper that was stopped in a cut took a later message](bugs/stopped-sleeper-takes-later.md)
