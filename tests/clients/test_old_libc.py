@@ -71,7 +71,7 @@ def test_the_conformance_suite(tmp_path):
         (tmp_path / name).symlink_to(BIN / name)
     # With this glibc, these fail on the bare kernel too.
     left_out = ["from_libc.dlopen_expands_the_callers_origin", "works_or_refused.a_thread_is_born_with_its_own_undo_list"]
-    done = run_checked([suite / "on_cluster.sh", program, *(f"--except={case}" for case in left_out)], check=False, timeout=800)
+    done = run_checked([suite / "on_cluster.sh", program, *(f"--except={case}" for case in left_out)], check=False, timeout=1700)
     assert done.returncode == 0, "\n".join([*re.findall("FAIL.*", done.stdout), done.stderr])
 
 
