@@ -1005,6 +1005,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md), [on 0.5.0's](
 - [A `dup2` from a file to a pipe made other threads read zeros](bugs/spread-dup2-reads-zeros.md)
 - [A `dup2` beside a `sendfile` deadlocked the runner](bugs/spread-sendfile-dup2-wedges-runner.md)
 - [Tests of spreading that failed by chance before 0.8.0](bugs/chance-failures-spread.md)
+- [Tests of the commands, guards and surroundings that failed by chance before 0.8.0](bugs/chance-failures-others.md)
 - [A killed runner never ended while it read a mapped input](bugs/spread-killed-runner-never-ends.md)
 - [A spread worker's read changes a segment after its stop](bugs/spread-stopped-reader-stores-late.md)
 - [Two signals in turn starve a spread worker's writes](bugs/spread-two-signals-starve-writes.md)

@@ -152,8 +152,14 @@ class LoneNode(Machines):
     def _up(self):
         self.run_dir.mkdir(exist_ok=True)
         command = [HELPERS / "lone_warden", self.run_dir, str(int(self.LEASE * 1000))]
-        self.agent = self._cleanup.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
-        self.warden_pid, self.init_pid = map(int, read_line(self.agent.stdout).split())
+        for _ in range(10):  # a start that outlasts its first lease brings a freeze that no test has asked for
+            began = time.monotonic()
+            self.agent = self._cleanup.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+            self.warden_pid, self.init_pid = map(int, read_line(self.agent.stdout).split())
+            if time.monotonic() - began < self.LEASE * 0.75:
+                return
+            self._cleanup.close()
+        raise TimeoutError("no start ended within its lease")
 
     def command(self, node, program):
         return [str(word) for word in [BIN / "keyspan", "run", "--run-dir", self.run_dir, "--", *program]]

@@ -183,8 +183,10 @@ def test_a_stop_waits_while_bytes_move_and_fails_when_none_do(folder):
 
     def no_save():
         with LocalCluster(3) as cluster, machine(cluster, folder / "home", "last", "127.1.0.150") as agent:
-            with subprocess.Popen([BIN / "keyspan", "run", "--run-dir", folder / "home/run", "--", *rewrite(16)], **PIPES) as writer:
+            # A strict segment's pages would be saved whenever the writer lost its core.
+            with subprocess.Popen([BIN / "keyspan", "run", "--run-dir", folder / "home/run", "--saves", "lazy", "--", *rewrite(16)], **PIPES) as writer:
                 assert read_line(writer.stdout) == "written"
+                cluster.drill("blackout")  # so that no repair runs between the crashes
                 for node in range(3):
                     cluster.drill("crash", node)
                 agent.terminate()

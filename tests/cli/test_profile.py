@@ -67,6 +67,11 @@ def site(folder):
         yield Site(cluster, folder)
 
 
+def with_sharing(take_profile):
+    """On busy cores, a page may change hands too rarely in one window to count as shared."""
+    return eventually(lambda: (report := take_profile())["shared_pages"] and report["waits"][0]["sites"] and report)
+
+
 def place(source, text):
     (line,) = (number for number, each in enumerate(source.read_text().splitlines(), 1) if text in each)
     return source.name, line
@@ -89,7 +94,7 @@ def time_on(report, node):
 
 def test_false_sharing_is_called_out_with_its_bytes_and_line(site):
     site.count(0x3000, 0x3040, 0x3F00)
-    report = site.profile()
+    report = with_sharing(site.profile)
     (page,) = report["shared_pages"]
     assert (page["false_sharing"], page["key"], page["offset"]) == (True, 9, 0x3000)
     accesses = {(each["program"], each["node"], each["offset"]) for each in page["accesses"]}
@@ -98,13 +103,13 @@ def test_false_sharing_is_called_out_with_its_bytes_and_line(site):
     frame = page["sites"][0]["frames"][0]
     assert (frame["function"], Path(frame["file"]).name, frame["line"]) == ("count_for_ever", name, line)
     assert (report["waits"][0]["cause"], report["waits"][0]["key"]) == ("page", 9)
-    text = site.text(ADA, "profile", "--seconds", 2)
+    text = eventually(lambda: "keep taking" in (text := site.text(ADA, "profile", "--seconds", 2)) and text)
     assert "FALSE SHARING in segment" in text and f"count_for_ever (counters.c:{line})" in text
 
 
 def test_one_shared_counter_is_not_false_sharing(site):
     site.count(0x3040, 0x3040)
-    (page,) = site.profile()["shared_pages"]
+    (page,) = with_sharing(site.profile)["shared_pages"]
     assert (page["false_sharing"], page["offset"]) == (False, 0x3000)
 
 
@@ -112,7 +117,7 @@ def test_a_process_that_only_reads_a_hot_page_is_not_called_a_writer(site):
     for node, role in enumerate(["count", "watch", "watch"]):
         assert read_line(site.start(ADA, node, site.bin / "counters", 9, 0, role).stdout) == "counting"
     eventually(lambda: any(page["pinned"] for page in site.cluster.ask_agent(0, "pages")["hot"]))
-    (page,) = site.profile()["shared_pages"]
+    (page,) = with_sharing(site.profile)["shared_pages"]
     writes = {each["node"]: each["writes"] > 0 for each in page["accesses"]}
     assert writes == {"node0": True, "node1": False, "node2": False}
 
@@ -129,7 +134,7 @@ def test_symbols_need_the_askers_rights_and_the_same_file(site):
     site.count(0, 8)
 
     def innermost(user):
-        return site.profile(user)["waits"][0]["sites"][0]["frames"][0]
+        return with_sharing(lambda: site.profile(user))["waits"][0]["sites"][0]["frames"][0]
 
     program = site.bin / "counters"
     program.chmod(0o711)
@@ -138,7 +143,7 @@ def test_symbols_need_the_askers_rights_and_the_same_file(site):
     assert innermost(0)["function"] == "count_for_ever"
     # As on a machine that has another program at that path.
     swap = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" "$1" && shift && exec "$@"', HELPERS / "subject", program]
-    report = json.loads(run_checked([*swap, *site.command(0, "profile", "--seconds", 2, "--json")]).stdout)
+    report = with_sharing(lambda: json.loads(run_checked([*swap, *site.command(0, "profile", "--seconds", 2, "--json")]).stdout))
     assert report["waits"][0]["sites"][0]["frames"][0]["function"].startswith("0x")
 
 
@@ -146,7 +151,7 @@ def test_a_fifo_beside_a_program_holds_no_profile_up(site):
     run_checked(["strip", site.bin / "counters"])
     os.mkfifo(site.bin / "counters.debug")
     site.count(0, 8)
-    assert site.profile(0)["waits"][0]["sites"][0]["frames"][0]["module"] == "counters"
+    assert with_sharing(lambda: site.profile(0))["waits"][0]["sites"][0]["frames"][0]["module"] == "counters"
 
 
 @pytest.mark.parametrize("space", ["default", "survey"])
