@@ -101,6 +101,5 @@ foreach(level O0 O2 Os)
 endforeach()
 
 keyspan_pytests(clients CORES 2 LONG signals old_libc keys)
-set_tests_properties(clients.old_libc PROPERTIES TIMEOUT 1800)  # it runs the conformance suite
 get_property(suites DIRECTORY PROPERTY TESTS)
 set_tests_properties(${suites} PROPERTIES TIMEOUT 1800)  # traced programs crawl on a slow host
