@@ -507,6 +507,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md), [on 0.5.0's](
 | [rack-stop-forgets-turn](bugs/rack-stop-forgets-turn.md) | Stopping the leader's rack still gave SIGBUS to a job on the other |
 | [rack-stop-sigbus](bugs/rack-stop-sigbus.md) | Stopping one rack gave SIGBUS to a job on the other |
 | [read-costs-memory](bugs/read-costs-memory.md) | Reading unwritten pages used up the owner's memory for good |
+| [sparse-reader-crawls](bugs/sparse-reader-crawls.md) | A read-only scan of scattered pages nearly stops when its node is full |
 | [read-only-readers-expel](bugs/read-only-readers-expel.md) | Idle read-only attachments got a healthy node expelled |
 | [rebind-takes-deep-bound-call](bugs/rebind-takes-deep-bound-call.md) | The shim took a deeply bound plug-in's call from its own library |
 | [reboot-all-when-full](bugs/reboot-all-when-full.md) | On a full cluster, one agent outlived a stop of all, and a reboot became a loss |

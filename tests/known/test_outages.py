@@ -2,14 +2,22 @@
 
 import os
 import shutil
+import sys
 
 from localcluster import LocalCluster, eventually
 from stage import heavy
-from support import PATIENCE, comes_true
+from support import PATIENCE, comes_true, configured
 from test_known_issues import known
 from test_listed_machines import with_settings
 
 COUNCIL = "127.1.0.150,127.1.0.151,127.1.0.152"
+SCAN = """
+import ctypes, sys
+libc, SHM_NORESERVE, SHM_RDONLY = ctypes.CDLL(None), 0o10000, 0o10000
+libc.shmat.restype = ctypes.c_void_p
+start = libc.shmat(libc.shmget(0, ctypes.c_size_t(128 << 30), 0o600 | SHM_NORESERVE), None, SHM_RDONLY)
+sys.exit(any(ctypes.string_at(start + (megabyte << 20), 1)[0] for megabyte in range(100_000)))
+"""
 
 
 @heavy
@@ -44,3 +52,12 @@ def test_a_cluster_that_was_stopped_one_by_one_starts_with_the_listed_machines_l
     for byte in everyone:
         agents.start(byte, COUNCIL, first_start=False)
     assert comes_true(lambda: agents.status(150).get("serving"), 25)
+
+
+@heavy
+@known("sparse-reader-crawls", is_race=True)
+def test_a_read_only_scan_goes_on_when_its_node_is_full(tmp_path):
+    with configured(tmp_path, 3, "memory_mb = 256\n") as cluster:
+        reader = cluster.start(1, [sys.executable, "-c", SCAN])
+        assert comes_true(lambda: reader.poll() is not None, 60)
+        assert reader.returncode == 0
