@@ -237,6 +237,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [Where CI's time went](measurements/time-of-ci.md)
 - [Following the manual into the code](measurements/following-the-manual.md)
 - [Every earlier reproducer, run on 0.6.0](measurements/reproducers-at-0.6.0.md)
+- [The reproducers of earlier bug reports, run on 0.8.0](measurements/cases-for-0.8.0.md)
 - [Checking the promises after the holds](measurements/checking-the-holds.md)
 - [Checking the promises without inquiries](measurements/checking-three-hops.md)
 - [Checking the promises with lent keys and crowds](measurements/checking-loans-and-crowds.md)
