@@ -392,6 +392,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md), [on 0.5.0's](
 | [quick-ticks-pile-up](bugs/quick-ticks-pile-up.md) | Quick ticks piled up on the stack of a handler that waited |
 | [late-tracer-doubles-one-shot](bugs/late-tracer-doubles-one-shot.md) | A late tracer let two threads take ticks for one one-shot handler |
 | [first-write-meets-next-tick](bugs/first-write-meets-next-tick.md) | A one-shot handler's first write waited for the agent, and met the next tick |
+| [one-shot-guard-sends-tick-elsewhere](bugs/one-shot-guard-sends-tick-elsewhere.md) | A one-shot guard's last waits sent a tick to another thread |
 | [chance-failures-handlers](bugs/chance-failures-handlers.md) | Chance failures in the proofs, conformance, differential, known and unit tests |
 | [group-signal-outruns-witness](bugs/group-signal-outruns-witness.md) | A signal for a worker's new group could miss its children |
 | [late-proofs-cost-misses](bugs/late-proofs-cost-misses.md) | Putting off proofs in critical sections put a program over its count |

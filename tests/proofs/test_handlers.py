@@ -4,11 +4,12 @@ import contextlib
 import os
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 from localcluster import BareKernel, LocalCluster, eventually, run_checked
-from support import PIPES
+from support import PIPES, configured
 from weather import Weather
 
 PAGES, STEPS = 2048, 4
@@ -152,6 +153,21 @@ def test_so_do_ticks_that_several_threads_take_while_their_tracer_is_late(slow_c
 ])
 def test_repeats_stay_with_the_first_thread_while_its_handler_waits(slow_cluster, programs, way, options):
     assert slow_cluster.run(0, [programs("first_thread.c", options), way]).stdout == "0\n"
+
+
+def test_so_does_a_near_tick_that_a_one_shot_guard_waits_for(cluster, programs, tmp_path):
+    cluster.run(0, [programs("second_tick.c", "-pie"), 45, tmp_path / "ready"], input="\n")
+
+
+def test_so_does_a_tick_while_a_one_shot_guard_waits_for_its_agent(programs, tmp_path):
+    with configured(tmp_path, 3, "lease_ms = 60000\n") as cluster:
+        job = cluster.start(0, [programs("second_tick.c", "-pie"), 300, tmp_path / "ready"], **PIPES)
+        eventually((tmp_path / "ready").exists)
+        cluster.drill("pause", 0)
+        print(file=job.stdin, flush=True)
+        time.sleep(0.6)
+        cluster.drill("resume", 0)
+        assert job.wait(60) == 0
 
 
 @pytest.mark.parametrize("linking", ["-pie", "-static"])

@@ -107,15 +107,13 @@ std::optional<bool> await_late_timer(Seat& seat) {
 
 bool Calm::lasts() const { return until == kForever || now() < until; }
 
-Calm let_near_tick_pass(int32_t timer) {
+Calm find_calm(int32_t timer) {
   const int64_t start = now();
   const auto [left, period] = timer == kAlarm ? beat_of<itimerval>(SYS_getitimer, ITIMER_REAL)
                                               : beat_of<itimerspec>(SYS_timer_gettime, timer);
   if (period == 0) return {};
   const int64_t near = std::min(period / 2, 50 * kMillisecond);
-  const timespec pause{0, left + 20 * kMicrosecond};
-  if (left < near) marked(SYS_nanosleep, &pause, nullptr);
-  return {start + left - near};
+  return {start + left - near, {0, left < near ? left + 20 * kMicrosecond : 0}};
 }
 
 }  // namespace keyspan::shim

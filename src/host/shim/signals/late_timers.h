@@ -36,11 +36,12 @@ struct Calm {
   bool lasts() const;
 
   int64_t until = kForever;
+  timespec near_tick{};  // how long to wait for one
 };
 
 // A one-shot handler has a whole period in which to set itself again or to exit, but not if it has waited at
-// its latch. So if its timer repeats and the next tick is near, this sleeps until that has come, and
-// returns a calm that is over.
-Calm let_near_tick_pass(int32_t timer);
+// its latch. So if its timer repeats and the next tick is near, it must wait for that, and this returns a
+// calm that is over.
+Calm find_calm(int32_t timer);
 
 }  // namespace keyspan::shim

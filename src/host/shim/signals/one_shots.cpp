@@ -6,8 +6,10 @@
 
 #include "abi/signal_repeats.h"
 #include "shim/memory/segment_door.h"
+#include "shim/process/process.h"
 #include "shim/runtime/bad_pointers.h"
 #include "shim/runtime/next.h"
+#include "shim/signals/latches.h"
 #include "shim/signals/late_timers.h"
 #include "shim/signals/signals_blocked.h"
 
@@ -35,24 +37,35 @@ bool reset(int signal, uintptr_t guard) {
 }
 
 // A handler's first write would wait for the pager to list the attachments, and could meet the next tick. So
-// the guard waits for that instead. Unblocked, the ticks would pile up on the stack meanwhile.
-void fetch_listing(const siginfo_t& tick) {
+// the guard waits for that instead. Among threads it waits for the first page as at a latch. Otherwise it
+// blocks the ticks, which would otherwise pile up on the stack.
+void fetch_listing(const siginfo_t& tick, const ucontext_t& context) {
   if (!is_from_repeating_timer(tick)) return;
+  if (may_have_threads() && programs::waits_unblocked(tick)) await_listing_unblocked(tick, context);
   const SignalSet before = block(signal_bit(tick.si_signo));
   has_segments();  // even if another thread has begun to read it
   change_mask(SIG_SETMASK, before);
+}
+
+// The kernel would give a blocked signal to another thread, but not while this one waits for it.
+[[gnu::noinline]] void absorb_repeat(const siginfo_t& first, timespec patience) {
+  const SignalSet own = signal_bit(first.si_signo);
+  siginfo_t repeat{};
+  if (marked(SYS_rt_sigtimedwait, &own, &repeat, &patience, sizeof(own)) > 0 &&
+      !programs::would_merge(first, repeat))
+    put_back(repeat);
 }
 
 }  // namespace
 
 Shot::Shot(int signal) : signal_(signal), before_(shots[signal]) {}
 
-bool Shot::fire(uintptr_t guard, const siginfo_t* info) const {
+bool Shot::fire(uintptr_t guard, const siginfo_t* info, const ucontext_t* context) const {
   const bool makes_calls = !may_have_own_filter();
   const bool may_merge = info != nullptr && programs::can_merge(*info) && !programs::is_for_one_thread(*info);
   if (before_ % 2 == 0) {
     if (makes_calls && info != nullptr && is_guarded()) {
-      fetch_listing(*info);
+      fetch_listing(*info, *context);
       absorb_repeats(*info);
     }
     if (uint32_t seen = before_; !shots[signal_].compare_exchange_strong(seen, seen + (makes_calls ? 2 : 1)))
@@ -66,14 +79,7 @@ bool Shot::fire(uintptr_t guard, const siginfo_t* info) const {
   return false;
 }
 
-[[gnu::noinline]] void absorb_pending_repeat(const siginfo_t& first) {
-  const SignalSet own = signal_bit(first.si_signo);
-  constexpr timespec kAtOnce{};
-  siginfo_t repeat{};
-  if (marked(SYS_rt_sigtimedwait, &own, &repeat, &kAtOnce, sizeof(own)) > 0 &&
-      !programs::would_merge(first, repeat))
-    put_back(repeat);
-}
+void absorb_pending_repeat(const siginfo_t& first) { absorb_repeat(first, {}); }
 
 // Each step may sleep, and wake late on a busy machine, so the last one is a look at the clock. A very quick
 // timer leaves no calm that is long enough.
@@ -81,8 +87,8 @@ void absorb_repeats(const siginfo_t& first, void (*settle)()) {
   constexpr int kTries = 8;
   if (!programs::can_merge(first)) return;
   for (int tries = 0; tries < kTries; ++tries) {
-    const Calm calm = programs::is_from_timer(first) ? let_near_tick_pass(programs::timer_of(first)) : Calm{};
-    absorb_pending_repeat(first);
+    const Calm calm = programs::is_from_timer(first) ? find_calm(programs::timer_of(first)) : Calm{};
+    absorb_repeat(first, calm.near_tick);
     settle();
     if (calm.lasts()) return;
   }

@@ -4,6 +4,8 @@
 // kill the waiting process. So the kernel is not given SA_RESETHAND, and the guard resets the action
 // afterwards.
 
+#include <ucontext.h>
+
 #include <csignal>
 #include <cstdint>
 
@@ -16,7 +18,7 @@ class Shot {
 
   // After the latch. True if the handler is to run. If not, the signal has merged with one that came while it
   // waited, or will take its default action.
-  bool fire(uintptr_t guard, const siginfo_t* info) const;
+  bool fire(uintptr_t guard, const siginfo_t* info, const ucontext_t* context) const;
 
  private:
   int signal_;
