@@ -213,6 +213,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [The figures of 0.3.0](measurements/figures-of-0.3.0.md)
 - [The figures of 0.4.0](measurements/figures-of-0.4.0.md)
 - [The figures of 0.6.0 and 0.7.0, beside their goals](measurements/figures-of-0.6.0.md)
+- [The figures of 0.8.0, beside their goals](measurements/figures-of-0.8.0.md)
 - [Whole programs in 0.6.0](measurements/programs-in-0.6.0.md)
 - [The final check](measurements/final-check.md)
 - [Hunting unlisted differences](measurements/hunting-unlisted-differences.md)
