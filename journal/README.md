@@ -1017,6 +1017,7 @@ There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md), [on 0.5.0's](
 - [The test of `getppid` and signals raced its own thread](bugs/getppid-test-raced-its-own-thread.md)
 - [Tests that failed by chance before 0.7.0](bugs/tests-that-failed-by-chance.md)
 - [Tests of calls that failed by chance before 0.8.0](bugs/chance-failures-calls.md)
+- [A review of the fixes for chance failures before 0.8.0](bugs/chance-failures-review.md)
 - [Tests looked for a chain that their cluster did not have](bugs/tests-sought-a-chain-that-was-not-there.md)
 - [A child that shares memory overflowed a small stack](bugs/early-sibling-overflows-stack.md)
 - [One job's rewritten pages took another's quota](bugs/neighbours-rewrites-take-quota.md)
