@@ -7,4 +7,4 @@ Every agent on a busy machine is that late. But to seem distant, a node must del
 
 **Fix.** A node that is blamed for a long path is relieved if it is late by under 250 ms a second, and works for at most 80 ms of each. No message has changed.
 
-**Test.** The scenario `distant-node-is-found-though-all-agents-stall-a-little`. It and the three scenarios in which nobody may be relieved passed 150 seeds each.
+**Test.** The scenario `distant-node-is-found-though-all-agents-stall-a-little`. It and the three scenarios in which nobody may be relieved passed 150 seeds each. The planted bug `excused-distance` is the old rule.

@@ -56,6 +56,7 @@ keyspan_planted_race(unnoted-rise take-on-its-way-leaves-a-later-post "signals: 
 keyspan_planted_race(foreign-clock first-take-is-dated-by-its-heads-other-shards "signals: a take")
 keyspan_planted_race(blamed-for-work busy-node-keeps-its-shards "relief: a node was relieved")
 keyspan_planted_race(lone-yardstick evenly-slow-cluster-relieves-nobody "relief: a node was relieved")
+keyspan_planted_race(excused-distance distant-node-is-found-though-all-agents-stall-a-little "relief: a sick node")
 keyspan_planted_race(endless-relief few-of-many-slow-nodes-are-relieved "relief: too many")
 keyspan_planted_race(offer-to-the-head deaf-head-takes-nothing "offers: a deaf node")
 keyspan_planted_race(offer-from-the-head dead-tail-lets-nobody-claim "offers: a message was claimed")

@@ -101,8 +101,8 @@ Relief diagnose(Relief blamed, const CheckReport& own, Reports all,
   const bool stalls = own.lateness > kStalledAbove + 2 * upper_median(lateness);
   // Where all agents stall, one seems slow to those whose stalls fall between its own.
   const bool is_path_at_fault =
-      blamed == Relief::Lossy ||
-      (blamed == Relief::Distant && own.lateness < kMostlyAwakeBelow && own.work <= kBusyAbove);
+      blamed == Relief::Lossy || (blamed == Relief::Distant && own.lateness < kMostlyAwakeBelow &&
+                                  own.work <= kBusyAbove && !KS_PLANTED_BUG("excused-distance"));
   if (!stalls && own.lateness > kStalledAbove && !is_path_at_fault) return Relief::None;
 
   Duration most_work{};
