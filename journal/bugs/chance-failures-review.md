@@ -8,7 +8,7 @@ None of these was tightened again, since the old forms failed by chance.
 
 | Commit | Test | Verdict |
 |---|---|---|
-| 601699d9 | `known.late_answers`, with a wrong clock | Calls are 250 ms apart, in place of 20. That is the bound which `lineup.cpp` states, so the old gap asked for more than the code gives. The reference does not say that a clock which is far off costs a call its time on the way. |
+| 601699d9 | `known.late_answers`, with a wrong clock | Calls are 250 ms apart, in place of 20. That is the bound which `lineup.cpp` states, so the old gap asked for more than the code gives. The reference did not say that a clock which is far off costs a call its time on the way, and now does. |
 | b22664cc | `scatter-alone` in `counts.programs` | Its limit is 2.2 times its usual misses, in place of 1.5. Its author's mutation shows a lost silence far more clearly, but a doubling would now pass. |
 | 7dcaf0fb | five cases of `cli.profile` | They wait for a window with a shared page, which is part of the outcome, and the empty windows were not explained. A profile that never finds false sharing still fails. |
 | 7dcaf0fb | `no_save` in `cli.leaving` | The old count was chance, but the part no longer has strict pages, and its cut avoids one hang that was not explained. An agent that overlooks its unsaved pages still fails. |
@@ -40,7 +40,7 @@ None of these was tightened again, since the old forms failed by chance.
 |---|---|
 | 34b1e63f | Wrong: its wait [sent a tick to another thread](one-shot-guard-sends-tick-elsewhere.md), as an older wait did. Both are fixed. |
 | eea8ec95 | No fault found by reading. The threads share only what they own a part of, and no silence begins without all the hooks. The loop can still wait for the kernel [as its node ends serving](chance-failures-others.md#left). |
-| f5af3545 | No fault found. Its scenario has no planted bug, but fails 10 seeds of 10 under the old rule. Without the bound on lateness, `evenly-slow-cluster-relieves-nobody` fails 16 of 100. `busy-node-keeps-its-shards` passes 40 of 40 without the bound on work. |
+| f5af3545 | No fault found. Its scenario had no planted bug yet, but fails 10 seeds of 10 under the old rule. Without the bound on lateness, `evenly-slow-cluster-relieves-nobody` fails 16 of 100. `busy-node-keeps-its-shards` passes 40 of 40 without the bound on work. |
 | before f5af3545 too | With every agent stalled for the same 5 to 45% of each period, 15 seeds of 300 relieved a healthy node, under either rule. That moves shards for nothing, and was not traced. |
 | 601699d9 | No fault found by reading. A tick merges only with one whose handler has not started. |
 | 01f520e9, dd576015 | No fault found by reading. |
