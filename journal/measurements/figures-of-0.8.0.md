@@ -15,7 +15,7 @@ A figure is a median. The floors come from the linked entries, on like guests, a
 | suite | 1.5 | 3.0 | **missed** | |
 | suite, with delay | 2.5 | 4.2 | **missed** | |
 | suite, lazy | 1.3 | 2.7 | **missed** | |
-| suite, lazy with delay | 2 | not measured | | |
+| suite, lazy with delay | 2 | 4.3 | **missed** | |
 | table | 1.3 | 1.06 | met | |
 | table, lazy | 1.3 | 1.08 | met | |
 | ring | 1.3 | 1.15 | met | |
@@ -158,14 +158,32 @@ A load's cell has the share that was carried, `@`, and the worst p99 in ms. `!` 
 
 The bare kernel carried all of `requests` in every run, with p99 of at most 0.6 ms. Eight shards of Redis carried 0.45 to 0.61 of `mix`.
 
+### More rows, on another guest
+
+Here 0.8.0 is 73388a6f, and the order was `baseline`, 0.7.0, 0.8.0. The host withheld at most 1 s from a command in the first two rounds. In the third it withheld 66 s from `baseline`, 43 from 0.7.0 and 104 from 0.8.0.
+Where a row of 0.8.0 ran on two guests, the manual has the median of all six runs.
+
+| Times the kernel | 0.8.0 | 0.7.0 | `baseline` | The kernel's seconds, beside 0.8.0 |
+|---|---|---|---|---|
+| stencil-f | 12, 17, 13 | >64, >58, >38 | | 0.20, 0.15, 0.40 |
+| infill | 1.69, 1.74, 1.98 | | 2.83, 2.44, 5.9 | 0.30, 0.30, 0.43 |
+| semblance | 5.1, 4.9, 4.6 | | 5.2, 5.2, 5.0 | 0.74, 0.83, 1.35 |
+| evolution | 9.0, 13, 6.7 | | 8.8, 8.7, 6.7 | 0.21, 0.21, 0.41 |
+| horizon | 13, 12, 9.8 | | 17, 16, 12 | 0.17, 0.18, 0.33 |
+| statics | 12, 12, 17 | | 37, 40, 37 | 0.32, 0.35, 0.35 |
+| triggers | 60, 56, 46 | | 59, 59, 47 | 0.09, 0.09, 0.14 |
+| kirchhoff, lazy | | 1.31, 1.39, 3.1 | | |
+| suite, lazy with delay | 4.2, 4.3, 4.8 | | | 1.53, 1.55, 2.65 |
+
 ### Where 0.8.0 is slower
 
-- **Than `baseline`:** `kirchhoff` takes 1.4 times as long, and so does a ready `msgrcv` with delay.
+- **Than `baseline`:** `kirchhoff` takes 1.4 times as long, and so does a ready `msgrcv` with delay. `evolution` is probably slower too: its five quiet runs gave 9.0 to 13, against 8.7 and 8.8. `triggers`, `decon_service`, and `semop` with delay are level.
 - **Than 0.7.0:** no row, by more than its runs differ. The median of the lazy `table` is 3% higher. So is the lazy `imaging`'s ratio, though its seconds are fewer.
+- **Not compared:** the held-out and short programs on 0.7.0 with default settings, and seven of them on `baseline`.
 
 ## The other programs
 
-This section and the later ones are of e3260ac9, on a second guest. Its host was quiet: it withheld at most 7 s during any command.
+This section and the later ones are of e3260ac9, on a guest of their own. Its host was quiet: it withheld at most 7 s during any command.
 
     bench/headline --compact --minutes 6.3 --columns default,lazy held-out short
 
