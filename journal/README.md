@@ -251,6 +251,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [150 machines, after the work on calls and pages](measurements/150-machines-again.md)
 - [The headline table after the work on calls and pages](measurements/headline-after-the-work-on-calls.md)
 - [The release check of 0.8.0](measurements/release-check-of-0.8.0.md)
+- [The promise check of 0.8.0](measurements/promise-check-of-0.8.0.md)
 
 ## Bugs
 
