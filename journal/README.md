@@ -194,6 +194,7 @@ the *census* the quota server, an *allowance* a quota, and a *journey* a remote 
 - [Checking real histories without a search](decisions/history-checker.md)
 - [Trying to refute the arguments for 25 known issues](decisions/refuting-known-issues.md)
 - [Guarding speed by counts](decisions/guarding-speed-by-counts.md)
+- [Finding the tests that fail by chance](decisions/finding-chance-failures.md)
 - [Benchmarks that look like real code](decisions/benchmarks-like-real-code.md)
 - [Folders and words](decisions/folders-and-words.md)
 

@@ -262,3 +262,33 @@ In the case `attach-storm`, 300 processes on three nodes each open ten segments.
 
 In one run, 1,000 processes of one node read a model of 1 GB in 23.0 s, against 16.6 s on the kernel. A bystander's pair of `semop` calls took 6.9 ms at p50, and 194 ms at worst.
 The agent's loop was busy for 21.8 s. No process was killed, but the agents logged one line about a suspicion, which was not looked into.
+
+## What the last fixes cost
+
+The [fixes for chance failures](../decisions/finding-chance-failures.md) lie between dd576015 and f4a9d1de. The two took turns on a quiet guest, and no row is slower by more than its runs differ.
+
+| Times the kernel | dd576015 | f4a9d1de |
+|---|---|---|
+| imaging | 1.16, 1.12, 1.10 | 1.12, 1.16, 1.13 |
+| suite | 2.85, 2.83, 2.89 | 2.67, 2.92, 3.00 |
+| table | 1.06, 0.96, 1.04 | 1.07, 1.05, 1.06 |
+| ring | 1.09, 1.08, 1.11 | 1.18, 1.09, 1.13 |
+| inversion | 1.37, 1.25, 1.41 | 1.34, 1.43, 1.36 |
+| farm | 1.30, 1.32, 1.32 | 1.34, 1.28, 1.34 |
+| transpose | 2.78, 2.71, 2.56 | 2.56, 2.55, 2.68 |
+| pipeline | 4.8, 4.6, 4.9 | 5.1, 4.5, 4.2 |
+| stencil3d | 5.0, 5.2, 5.3 | 5.1, 4.8, 5.2 |
+| stencil2d | 8.8, 8.8, 7.3 | 8.1, 7.5, 7.6 |
+| stencil-f | 11, 12, 10 | 9.7, 12, 11 |
+| suite, with delay | 4.0, 4.0, 4.1 | 3.9, 3.9, 4.3 |
+| ring, with delay | 3.2, 3.2, 3.0 | 2.93, 3.4, 2.83 |
+| farm, with delay | 1.88, 1.79, 2.22 | 2.19, 1.96, 2.00 |
+
+| Keyspan over the peer | dd576015 | f4a9d1de |
+|---|---|---|
+| handoff, µs | 164/262, 147/232, 156/206 | 150/227, 145/231, 157/262 |
+| msgrcv, µs | 125/185, 123/133, 123/150 | 113/161, 113/163, 139/170 |
+| semop, µs | 86/199, 88/166, 89/238 | 84/170, 82/169, 98/158 |
+| busy-set, thousands a second | 131/25, 152/25, 157/27 | 145/25, 153/25, 146/25 |
+
+With delay, plain TCP's round trip was 501 to 531 µs beside the later commit, and 434 to 448 beside the earlier. We did not find why.

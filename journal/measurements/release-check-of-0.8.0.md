@@ -1,6 +1,10 @@
 # The release check of 0.8.0
 
-The parts of `make release-check` ran one by one, on 43bc677b with its version raised. Later commits were not checked.
+The parts of `make release-check` ran one by one, twice but for the lint. The command itself was not run.
+
+**The second run passed:** all 10 tests of `tests/release` as they stand, and all of `tests/known` with its heavy tests (26 passed, and 27 failed as expected). It used a clean clone of 73388a6f, which lacks only a planted bug of the release's code, and had cores to spare. It does not explain the first run's failures.
+
+The rest of this entry is about the first run, on 43bc677b with its version raised.
 The host had Linux 7.3 and a load average of about 150 on 32 cores. These checks had a share of two of them, so no time here means anything.
 
 ## Distributions and kernels
