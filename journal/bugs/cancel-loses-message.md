@@ -29,4 +29,7 @@ If the signal comes just as a successful `msgrcv` or `msgsnd` returns, the trace
 So the signal also comes after 10 ms, unless the thread has not moved. To the program it is a signal that came a little later. The tests lost no message in three runs each. Another signal at the same instant still lets the cancellation through, as on Linux.
 Clearing glibc's flag for asynchronous cancellation was rejected, since that needs its private layout and would change a program's own choice.
 
+**A thread that had moved a little.** `test_a_cancelled_call_has_had_no_effect[-static]` once failed in CI, on a host that withheld up to a third of the cores' time, and then passed 92 runs. About 15 instructions lie between the call's return and the end of asynchronous cancellation, and the tracer let a signal through there, as Linux does. That is the likely cause, but it was not traced.
+The tracer now also puts off a signal that finds the thread in user code after such a call, up to three times. A probe widened that gap with a loop of 100,000 turns: 5 of its 300 cancellations hid a send before, and none after. A thread that gets no core for 30 ms inside the gap is still cancelled there. The probe is not among the tests, since it depends on that too.
+
 **Tests.** `test_a_cancelled_worker_loses_no_message` in `clients.receivers`, and `test_a_cancelled_call_has_had_no_effect` in `clients.held_calls`, which covers `msgsnd` and first cancellations. 0.5.0 passed the second, and Linux with glibc 2.36 failed it three times of three.

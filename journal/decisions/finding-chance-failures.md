@@ -27,7 +27,7 @@ Five models each ran a part of the suite with a tenth to a fifth of the time fro
 
 The second fix [sent ticks to the wrong thread](../bugs/one-shot-guard-sends-tick-elsewhere.md), which the review caught. The tests that were themselves wrong are in the entries for [handlers](../bugs/chance-failures-handlers.md), [calls](../bugs/chance-failures-calls.md), [spreading](../bugs/chance-failures-spread.md), [memory](../bugs/chance-failures-memory.md) and [the rest](../bugs/chance-failures-others.md). The review names those that became looser.
 
-The next two runs of CI passed, beside other load and on a host that at times withheld a fifth of the cores' time. Two runs do not give a rate.
+The next two runs of CI passed, beside other load and on a host that at times withheld a fifth of the cores' time. The third failed one test, of [a static thread's cancellation](../bugs/cancel-loses-message.md). Three runs do not give a rate.
 
 ## Wrong guesses, and what is left
 
